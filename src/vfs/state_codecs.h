@@ -202,33 +202,6 @@ struct StateCodec<vfs::DirectoryHandle> {
   }
 };
 
-// Not carried: flush_count_.
-template <>
-struct StateCodec<vfs::CloseState> {
-  static void transfer(StateArchive& archive, vfs::CloseState& self) {
-    if (self.is_flushing()) archive.record_failure("a flush is running");
-    TRANSFER_MEMBER(phase_);
-    TRANSFER_MEMBER(epoch_);
-    TRANSFER_MEMBER(settled_epoch_);
-    TRANSFER_MEMBER(failure_epoch_);
-    TRANSFER_MEMBER(abandonment_epoch_);
-  }
-};
-
-template <>
-struct StateCodec<vfs::WriterTable> {
-  static void transfer(StateArchive& archive, vfs::WriterTable& self) {
-    TRANSFER_MEMBER(handles_);
-    TRANSFER_MEMBER(last_change_epoch_);
-    TRANSFER_MEMBER(writeback_epoch_);
-    TRANSFER_MEMBER(positioned_write_epoch_);
-    TRANSFER_MEMBER(unlocked_change_epoch_);
-    TRANSFER_MEMBER(closed_change_epoch_);
-    TRANSFER_MEMBER(open_count_);
-    TRANSFER_MEMBER(mapped_handle_count_);
-  }
-};
-
 template <>
 struct StateCodec<vfs::HandleList> {
   static void transfer(StateArchive& archive, vfs::HandleList& self) WHILE_IDLE { TRANSFER_MEMBER(handles_); }
@@ -248,45 +221,29 @@ struct StateCodec<vfs::UnsyncedWriteMarker> {
   }
 };
 
-// Not carried: tasks_, deaths_, running_change_count_, is_resolution_postponed_, is_stopped_, mapping_check_budget_,
-// is_discard_caused_by_stop_, last_death_epoch_, periodic_stop_source_. last_author_ and last_mapper_death_ are caches.
+// Not carried: the caches of the controller and of its WriterInspector.
 template <>
 struct StateCodec<vfs::FlushController> {
   using FlushController = vfs::FlushController;
 
   static std::unique_ptr<FlushController> create(StateArchive& archive, const FlushController* saved) {
-    const auto node = archive.transfer_argument("node", saved, &FlushController::node_);
+    vfs::KernelInodePointer node = saved != nullptr ? saved->get_node() : nullptr;
+    archive.transfer_field("node", node);
     if (!archive.should_create()) return nullptr;
-    return std::make_unique<FlushController>(archive.get_context<FlushController::Shared>(), node);
+    return std::make_unique<FlushController>(archive.get_context<vfs::FlushEnvironment>(), node);
   }
 
   static void transfer(StateArchive& archive, FlushController& self) WHILE_IDLE {
-    TRANSFER_MEMBER(handles_);
-    TRANSFER_MEMBER(state_);
-    TRANSFER_MEMBER(writers_);
-    TRANSFER_MEMBER(process_by_thread_);
-    self.ring_writers_.clear();
-    for (const auto& [process_id, exit_watch] : self.exit_watches_) self.ring_writers_.insert(process_id);
-    TRANSFER_MEMBER(ring_writers_);
-    TRANSFER_MEMBER(last_kill_time_);
-    TRANSFER_MEMBER(unreported_failure_time_);
-    TRANSFER_MEMBER(unreported_failure_epoch_);
-    TRANSFER_MEMBER(is_discard_requested_);
-    TRANSFER_MEMBER(may_miss_close_);
-    // The awaited RELEASE cannot arrive during the handover.
-    SteadyClock::duration release_timeout = self.release_deadline_ - SteadyClock::now();
-    archive.transfer_field("release_timeout", release_timeout);
-    if (archive.is_loading()) self.release_deadline_ = SteadyClock::now() + release_timeout;
-    archive.transfer_field("partial_writes", self.node_->get_partial_writes());
-    TRANSFER_MEMBER(discards_);
-    TRANSFER_MEMBER(marker_);
-    // Release 0.3.0 has neither this field, nor the name and the policy of the open.
-    bool has_recorded_open = !archive.is_loading();
-    archive.transfer_field("has_recorded_open", has_recorded_open);
-    if (!has_recorded_open && archive.should_create() && self.writers_.get_handle_count() > 0) {
-      self.inodes_.record_writable_open(*self.node_, /*is_first=*/true);
-    }
-    if (archive.is_loading()) StateCodec<vfs::HandleList>::set_controller(self.handles_, self);
+    vfs::FlushExecutor& executor = self.get_executor();
+    archive.transfer_field("handles", executor.handles);
+    vfs::SavedFlushState saved = executor.save_state();
+    if (saved.state.close.is_flushing()) archive.record_failure("a flush is running");
+    archive.transfer_field("state", saved);
+    if (archive.should_create()) executor.load_state(std::move(saved));
+    archive.transfer_field("partial_writes", executor.node.get_partial_writes());
+    archive.transfer_field("discards", executor.discards);
+    archive.transfer_field("marker", executor.marker);
+    if (archive.is_loading()) StateCodec<vfs::HandleList>::set_controller(executor.handles, self);
   }
 };
 
@@ -338,8 +295,6 @@ struct StateCodec<vfs::FileCommitter> {
     TRANSFER_MEMBER(controllers_);
     TRANSFER_MEMBER(shared_.discards);
     TRANSFER_MEMBER(periodic_commits_);
-    if (!archive.should_create()) return;
-    for (const auto& controller : self.list_controllers()) controller->record_loaded_changes();
   }
 };
 

@@ -75,7 +75,7 @@ Status CloseDetector::check_node(const KernelInodePointer& node, Duration releas
     if (context.is_expired()) return make_timeout_error(*node);
     references = TRY(find_references(node, context));
   }
-  settle_node(*node, references, open_count, release_timeout);
+  release_closed_node(*node, references, open_count, release_timeout);
   return {};
 }
 
@@ -90,8 +90,8 @@ void CloseDetector::wait_for_reopen(KernelInode& node, const std::stop_token& st
   }
 }
 
-void CloseDetector::settle_node(KernelInode& node, const FileReferences& references, uint64_t open_count,
-                                Duration release_timeout) {
+void CloseDetector::release_closed_node(KernelInode& node, const FileReferences& references, uint64_t open_count,
+                                        Duration release_timeout) {
   if (references.has_descriptor || may_have_writable_mapping(node, references)) return;
   const bool is_certain = !may_have_hidden_descriptor(processes_, node, references, start_tick_count_);
   if (is_certain && (references.has_private_mapping || references.has_shared_mapping)) {

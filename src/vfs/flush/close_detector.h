@@ -30,7 +30,8 @@ class CloseDetector {
   };
 
   void wait_for_reopen(KernelInode& node, const std::stop_token& stop_token);
-  void settle_node(KernelInode& node, const FileReferences& references, uint64_t open_count, Duration release_timeout);
+  void release_closed_node(KernelInode& node, const FileReferences& references, uint64_t open_count,
+                           Duration release_timeout);
   Result<FileReferences> find_references(const KernelInodePointer& node, const CallContext& context) EXCLUDES(mutex_);
   std::unexpected<Error> make_timeout_error(KernelInode& node);
   // Whether an opener, or the holder that the last scan found, still has a descriptor.

@@ -1,52 +1,48 @@
 #include "vfs/flush/close_state.h"
 
 namespace sparsefs::vfs {
+namespace {
 
-std::optional<FlushGeneration> CloseState::begin_flush() {
-  if (phase_ == ClosePhase::kWritebackFailed) return std::nullopt;
-  ++flush_count_;
-  return epoch_++;
+void check_invariants(const CloseState& state) {
+  CHECK(state.completed_flush < state.next_flush && state.failure_flush <= state.next_flush);
+  CHECK(state.phase == ClosePhase::kNormal || state.is_pending(state.failure_flush));
 }
 
-void CloseState::end_flush(FlushGeneration epoch, bool has_succeeded) {
-  CHECK(flush_count_ > 0 && epoch < epoch_);
-  --flush_count_;
+}  // namespace
+
+std::optional<FlushNumber> CloseState::begin_flush() {
+  if (phase == ClosePhase::kWritebackFailed) return std::nullopt;
+  ++running_flush_count;
+  return next_flush++;
+}
+
+void CloseState::end_flush(FlushNumber flush, bool has_succeeded) {
+  CHECK(running_flush_count > 0 && flush < next_flush);
+  --running_flush_count;
   if (has_succeeded) {
-    settled_epoch_ = std::max(settled_epoch_, epoch);
-    if (phase_ == ClosePhase::kAbandoned && !is_pending(abandonment_epoch_)) phase_ = ClosePhase::kCloseFailed;
-    if (!is_pending(failure_epoch_)) phase_ = ClosePhase::kNormal;
+    completed_flush = std::max(completed_flush, flush);
+    if (phase == ClosePhase::kAbandoned && !is_pending(abandonment_flush)) phase = ClosePhase::kCloseFailed;
+    if (!is_pending(failure_flush)) phase = ClosePhase::kNormal;
   }
-  check_invariants();
+  check_invariants(*this);
 }
 
-void CloseState::record_failure(ClosePhase phase, FlushGeneration epoch) {
-  CHECK(phase != ClosePhase::kNormal);
-  phase_ = std::max(phase_, phase);
-  failure_epoch_ = std::max(failure_epoch_, epoch);
-  if (phase == ClosePhase::kAbandoned) abandonment_epoch_ = std::max(abandonment_epoch_, epoch);
-  check_invariants();
+void CloseState::record_failure(ClosePhase failure_phase, FlushNumber flush) {
+  CHECK(failure_phase != ClosePhase::kNormal);
+  phase = std::max(phase, failure_phase);
+  failure_flush = std::max(failure_flush, flush);
+  if (failure_phase == ClosePhase::kAbandoned) abandonment_flush = std::max(abandonment_flush, flush);
+  check_invariants(*this);
 }
 
 FailureAction CloseState::resolve(const overlay::FileState& file, bool may_be_flushed) {
-  if (phase_ == ClosePhase::kNormal || is_flushing()) return FailureAction::kKeep;
-  if (phase_ != ClosePhase::kWritebackFailed && (!file.is_dirty || file.is_unlinked)) {
-    settle_pending_events();
-    return FailureAction::kKeep;
-  }
-  if (may_be_flushed) return FailureAction::kKeep;
-  settle_pending_events();
-  return FailureAction::kDiscard;
-}
-
-void CloseState::settle_pending_events() {
-  phase_ = ClosePhase::kNormal;
-  settled_epoch_ = epoch_++;
-  check_invariants();
-}
-
-void CloseState::check_invariants() const {
-  CHECK(settled_epoch_ < epoch_ && failure_epoch_ <= epoch_);
-  CHECK(phase_ == ClosePhase::kNormal || is_pending(failure_epoch_));
+  if (phase == ClosePhase::kNormal || is_flushing()) return FailureAction::kKeep;
+  const bool has_changes = phase == ClosePhase::kWritebackFailed || (file.is_dirty && !file.is_unlinked);
+  if (has_changes && may_be_flushed) return FailureAction::kKeep;
+  phase = ClosePhase::kNormal;
+  completed_flush = next_flush++;
+  check_invariants(*this);
+  return has_changes ? FailureAction::kDiscard : FailureAction::kKeep;
 }
 
 }  // namespace sparsefs::vfs

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/state_codec.h"
 #include "overlay/open_file.h"
 
 namespace sparsefs::vfs {
@@ -30,46 +29,39 @@ enum class FailureAction {
   kDiscard,  // The changes become a draft, and the file returns to its last commit.
 };
 
-// Orders changes and failures against flushes: a flush covers the events whose epoch is not above its own. 0 is before
-// all events.
-using FlushGeneration = uint64_t;
+// Numbers the flushes of one file from 1, in the order in which they begin. A member named `*_flush` dates an event by
+// the first flush that covers it, and is 0 if the event has not happened.
+//
+// Unlike overlay::ChangeNumber, it also orders events that change no byte, such as a failed close, and changes that
+// are not applied yet (journal/flush-transition-function.md).
+using FlushNumber = uint64_t;
 
-// The state machine that decides what becomes of changes whose writer did not flush them. No I/O and no lock.
+// Whether a failure is pending, and which events are committed or discarded. Part of FlushState.
 //
 // Invariants:
 // - The phase is kNormal, or its last failure is not covered by a successful flush.
 // - No flush begins in kWritebackFailed.
 // - No failure is resolved while a flush is running.
-class CloseState {
- public:
-  ClosePhase get_phase() const { return phase_; }
-  bool is_flushing() const { return flush_count_ > 0; }
-  // The epoch of an event that happens now.
-  FlushGeneration get_epoch() const { return epoch_; }
-  // Whether the event is neither committed nor discarded.
-  bool is_pending(FlushGeneration epoch) const { return epoch > settled_epoch_; }
+struct CloseState {
+  ClosePhase phase = ClosePhase::kNormal;
+  size_t running_flush_count = 0;
+  FlushNumber next_flush = 1;       // The date of an event that happens now.
+  FlushNumber completed_flush = 0;  // The events up to this date are committed or discarded.
+  FlushNumber failure_flush = 0;
+  FlushNumber abandonment_flush = 0;
+
+  bool is_flushing() const { return running_flush_count > 0; }
+  // Whether an event with the date `flush` is neither committed nor discarded.
+  bool is_pending(FlushNumber flush) const { return flush > completed_flush; }
 
   // Must precede the flush's cut. Returns nothing in kWritebackFailed.
-  std::optional<FlushGeneration> begin_flush();
-  void end_flush(FlushGeneration epoch, bool has_succeeded);
-  void record_failure(ClosePhase phase) { record_failure(phase, epoch_); }
-  // For a failure that happened at `epoch`, which must be pending.
-  void record_failure(ClosePhase phase, FlushGeneration epoch);
+  std::optional<FlushNumber> begin_flush();
+  void end_flush(FlushNumber flush, bool has_succeeded);
+  void record_failure(ClosePhase failure_phase) { record_failure(failure_phase, next_flush); }
+  // For a failure with the date `flush`, which must be pending.
+  void record_failure(ClosePhase failure_phase, FlushNumber flush);
   // The caller must carry out the result before any other event.
   FailureAction resolve(const overlay::FileState& file, bool may_be_flushed);
-
- private:
-  friend StateCodec<CloseState>;
-
-  void settle_pending_events();
-  void check_invariants() const;
-
-  ClosePhase phase_ = ClosePhase::kNormal;
-  size_t flush_count_ = 0;
-  FlushGeneration epoch_ = 1;
-  FlushGeneration settled_epoch_ = 0;
-  FlushGeneration failure_epoch_ = 0;
-  FlushGeneration abandonment_epoch_ = 0;
 };
 
 }  // namespace sparsefs::vfs

@@ -19,7 +19,7 @@ FileCommitter::FileCommitter(const Environment& environment, InodeTable& inodes)
 Status FileCommitter::settle_failed_changes(KernelInode& node, std::optional<ThreadId> opener_id,
                                             const CallContext& context) {
   const auto controller = find_controller(node);
-  return controller ? controller->settle_failed_changes(opener_id, context) : Status{};
+  return controller ? controller->discard_failed_changes(opener_id, context) : Status{};
 }
 
 Status FileCommitter::check_abandoned_changes(KernelInode& node, const Caller& caller) {
@@ -29,7 +29,7 @@ Status FileCommitter::check_abandoned_changes(KernelInode& node, const Caller& c
 
 Status FileCommitter::detect_unsynced_close(KernelInode& node, FirstSaveAction action) {
   const auto controller = find_controller(node);
-  return controller ? controller->detect_unsynced_close(action) : Status{};
+  return controller ? controller->get_inspector().detect_unsynced_close(action) : Status{};
 }
 
 // The last RELEASE may be on its way. The timeout is short, because a flush that delays the discard may need the
@@ -44,7 +44,7 @@ Status FileCommitter::settle_published_file(KernelInode& node, FirstSaveAction a
 }
 
 void FileCommitter::settle_unsynced_close(KernelInode& node) {
-  if (const auto controller = find_controller(node)) controller->settle_unsynced_close();
+  if (const auto controller = find_controller(node)) controller->wait_for_unsynced_discard();
 }
 
 bool FileCommitter::has_failed_changes(KernelInode& node) {
@@ -54,8 +54,16 @@ bool FileCommitter::has_failed_changes(KernelInode& node) {
 
 bool FileCommitter::may_need_discard(KernelInode& node) {
   const auto controller = find_controller(node);
-  return controller && (node.get_commit_policy() == metadata::CommitPolicy::kFsync || controller->has_dying_writer() ||
-                        controller->has_failed_changes());
+  if (!controller) return false;
+  return node.get_commit_policy() == metadata::CommitPolicy::kFsync ||
+         !controller->get_inspector().wait_for_dying_writers(/*includes_logs=*/false, {Deadline()}) ||
+         controller->has_failed_changes();
+}
+
+bool FileCommitter::has_written(FileHandle& handle) {
+  return handle.get_flush_controller().query_handle(handle, [](const FlushState& state, HandleId handle_id) {
+    return state.has_handle(handle_id) && state.writers.handles.at(handle_id).change_flush != 0;
+  });
 }
 
 Status FileCommitter::wait_until_draft_is_saved(InodeId inode_id, const CallContext& context) {
@@ -65,7 +73,7 @@ Status FileCommitter::wait_until_draft_is_saved(InodeId inode_id, const CallCont
 
 void FileCommitter::record_truncation_to_zero(KernelInode& node, const Caller& caller) {
   shared_.discards.remove_entry(shared_.inodes.get_inode(node).id);
-  if (const auto controller = find_controller(node)) controller->record_truncation_to_zero(caller);
+  if (const auto controller = find_controller(node)) controller->get_executor().marker.remove_first_save(caller);
 }
 
 void FileCommitter::write_back_unlocked_stores(FileHandle& handle, const Caller& caller) {
@@ -78,17 +86,15 @@ void FileCommitter::write_back_unlocked_stores(FileHandle& handle, const Caller&
 bool FileCommitter::has_only_foreign_edit(FileHandle& handle, const Caller& caller) {
   if (!handle.check_usable() || !handle.get_file()->get_state().is_dirty || has_failed_changes(handle)) return false;
   const ProcessIdentity process{processes_.get_process_status(caller.thread_id).id};
-  const auto is_foreign = [&](const WriterTable& writers) { return writers.has_only_foreign_edit(handle, process); };
   // No request shows the stores to an inherited mapping of cached pages.
-  return handle.get_flush_controller().query_writers(is_foreign) &&
+  return handle.get_flush_controller().has_only_foreign_edit(handle, process) &&
          !processes_.has_writable_mapping(process.id, shared_.inodes.get_inode(*handle.get_node()).id).value_or(false);
 }
 
 metadata::CommitPolicy FileCommitter::get_commit_policy_for_open(KernelInode& node) {
   const auto controller = find_controller(node);
   const InodeState state = shared_.inodes.get_state(node);
-  if (controller && controller->query_writers(std::mem_fn(&WriterTable::get_handle_count)) > 0 &&
-      !is_journal_name(state.last_name.name)) {
+  if (controller && controller->count_writable_handles() > 0 && !is_journal_name(state.last_name.name)) {
     return node.get_commit_policy();
   }
   return state.inode.policy.commit.value_or(metadata::CommitPolicy::kClose);
@@ -98,12 +104,12 @@ void FileCommitter::record_other_descriptors(FileHandle& handle) {
   FlushController& controller = handle.get_flush_controller();
   // A discard usually gives the file another kernel inode.
   const auto has_revoked_handle_of_file = [&](const auto& other) {
-    return other->has_revoked_handles() &&
+    return other->get_executor().handles.count_revoked_handles() > 0 &&
            shared_.inodes.get_inode(*other->get_node()).id == shared_.inodes.get_inode(*handle.get_node()).id;
   };
-  if (controller.query_writers(std::mem_fn(&WriterTable::get_handle_count)) > 1 ||
+  if (controller.count_writable_handles() > 1 ||
       (shared_.revoked_handle_count > 0 && std::ranges::any_of(list_controllers(), has_revoked_handle_of_file))) {
-    controller.record_other_descriptors(handle);
+    controller.get_inspector().record_other_descriptors(handle);
   }
 }
 
@@ -129,7 +135,7 @@ void FileCommitter::release_handle(FileHandle& handle) { handle.get_flush_contro
 
 FileHandlePointer FileCommitter::find_opened_handle(KernelInode& node, ThreadId thread_id) {
   const auto controller = find_controller(node);
-  return controller ? controller->find_opened_handle(thread_id) : nullptr;
+  return controller ? controller->get_executor().handles.find_opened_handle(thread_id) : nullptr;
 }
 
 void FileCommitter::exempt_from_flush(FileHandle& handle) { handle.get_flush_controller().exempt_from_flush(handle); }
@@ -169,8 +175,7 @@ Status FileCommitter::flush_node(KernelInode& node, const Caller& caller) {
 std::vector<KernelInodePointer> FileCommitter::list_writable_nodes(InodeId id) {
   std::vector<KernelInodePointer> nodes;
   for (const auto& controller : list_controllers()) {
-    if (controller->query_writers(std::mem_fn(&WriterTable::get_handle_count)) > 0 &&
-        shared_.inodes.get_inode(*controller->get_node()).id == id) {
+    if (controller->count_writable_handles() > 0 && shared_.inodes.get_inode(*controller->get_node()).id == id) {
       nodes.push_back(controller->get_node());
     }
   }
@@ -217,98 +222,112 @@ void FileCommitter::close_remaining_files(const Caller& caller, CloserStatus& cl
 
 Status FileCommitter::run_close(FileHandle& handle, const Caller& caller, CloserStatus& closer_status) {
   FlushController& controller = handle.get_flush_controller();
-  const bool is_tracked =
-      controller.query_writers([&](const WriterTable& writers) { return writers.has_handle(handle); });
+  const bool is_tracked = controller.query_handle(handle, std::mem_fn(&FlushState::has_handle));
   if (is_open_for_writing(handle.get_open_flags()) &&
       (!is_tracked || shared_.inodes.is_superseded(*handle.get_node()))) {
     for (const KernelInodePointer& node : list_writable_nodes(shared_.inodes.get_inode(*handle.get_node()).id)) {
       const auto other = is_tracked && node == handle.get_node() ? nullptr : find_controller(*node);
-      if (other) other->remove_other_descriptor(handle, closer_status.get_process_status().id);
+      if (other) {
+        other->get_executor().lock_and_send_event(events::OtherDescriptorClosed{closer_status.get_process_status().id});
+      }
     }
   }
   if (!is_tracked) return handle.check_usable();
   const ProcessStatus status = closer_status.get_process_status();
-  Closer closer{{status.id, caller.lock_owner}, status.phase, caller};
-  closer.signal_number = status.signal_number;
+  ClosingProcess closer{
+      .process = {status.id, caller.lock_owner}, .phase = status.phase, .signal_number = status.signal_number};
   const bool needs_fsync = handle.get_node()->get_commit_policy() == metadata::CommitPolicy::kFsync;
   if (status.phase != ProcessPhase::kRunning || needs_fsync) closer.end_time = processes_.get_current_time();
   if (torn_writes_.take_torn_write(*handle.get_node(), caller)) {
     controller.record_killed_thread(handle, closer.process, processes_.get_current_time());
   }
   if (status.phase != ProcessPhase::kKilled) controller.remove_key_of_refused_change(caller);
-  const CloseFacts facts = controller.get_close_facts(handle, closer);
+  const CloseFacts facts = controller.begin_close(handle, closer, caller);
   // An unknown closer matches every opener, so its death counts only if it has written, or was the last holder.
   if (closer_status.is_death_assumed() && facts.role == ProcessRole::kOpener) {
     TRY(controller.close_without_flush(handle, closer, CloseAction::kIgnore));
     return facts.is_dirty ? make_unknown_closer_error(caller) : Status();
   }
-  const CloseAction action = choose_close_action(facts, [&] { return has_duplicate(handle, closer); });
+  const CloseAction action = choose_close_action(facts, [&] { return has_duplicate(handle, closer, caller); });
   if (action != CloseAction::kCommit) {
     // The changes that a synced writer finds are another process's, whose commit may overtake the announcement.
     const bool may_own_changes = facts.handle_has_changes || facts.handle_may_have_stores ||
-                                 controller.query_writers([&](const WriterTable& writers) {
-                                   return writers.has_active_writer(closer.process.id);
+                                 controller.get_executor().query_state([&](const FlushState& state) {
+                                   return has_active_writer(state, closer.process.id);
                                  });
     const bool leaves_writes =
         needs_fsync && may_own_changes &&
         (facts.role == ProcessRole::kWriter || (facts.role == ProcessRole::kOpener && facts.handle_may_have_stores));
-    Status announcement = leaves_writes ? controller.announce_unsynced_close(closer) : Status();
+    Status announcement = leaves_writes ? controller.announce_unsynced_close(caller, closer.phase) : Status();
     TRY(controller.close_without_flush(handle, closer, action));
     if (closer_status.is_death_assumed() && action == CloseAction::kRecordDeath)
       return make_unknown_closer_error(caller);
     return announcement;
   }
-  Status result = controller.commit_close(handle, closer, CutMode::kUseBarrier);
+  Status result = controller.commit_close(handle, closer, caller, CutMode::kUseBarrier);
   if (result) return {};
   // A process that was killed during its close will flush no duplicate.
   const bool may_flush_again = closer.process.id != kUnknownProcess && !caller.stop_token.stop_requested();
-  controller.settle_failed_close(handle, closer, may_flush_again && has_own_duplicate(handle, closer));
+  controller.discard_after_failed_close(handle, closer.process, caller,
+                                        may_flush_again && has_own_duplicate(handle, closer, caller));
   return result;
 }
 
 // /proc shows the file of a descriptor but not its handle, so the closer's other handles are subtracted.
-bool FileCommitter::has_own_duplicate(FileHandle& handle, const Closer& closer) {
+bool FileCommitter::has_own_duplicate(FileHandle& handle, const ClosingProcess& closer, const Caller& caller) {
   if (closer.phase != ProcessPhase::kRunning) return false;
   const auto descriptor_count =
-      processes_.count_writable_descriptors(closer.caller.thread_id, shared_.inodes.get_inode(*handle.get_node()).id);
-  return !descriptor_count || handle.get_flush_controller().query_writers([&](const WriterTable& writers) {
-    return *descriptor_count > writers.count_other_open_handles(handle, closer.process);
-  });
+      processes_.count_writable_descriptors(caller.thread_id, shared_.inodes.get_inode(*handle.get_node()).id);
+  return !descriptor_count ||
+         handle.get_flush_controller().query_handle(handle, [&](const FlushState& state, HandleId handle_id) {
+           return *descriptor_count > count_other_open_handles(state, handle_id, closer.process);
+         });
 }
 
-bool FileCommitter::has_duplicate(FileHandle& handle, const Closer& closer) {
-  if (has_own_duplicate(handle, closer)) return true;
-  return handle.get_flush_controller().query_writers(std::mem_fn(&WriterTable::get_handle_count)) == 1 &&
+bool FileCommitter::has_duplicate(FileHandle& handle, const ClosingProcess& closer, const Caller& caller) {
+  if (has_own_duplicate(handle, closer, caller)) return true;
+  return handle.get_flush_controller().count_writable_handles() == 1 &&
          processes_.has_inheriting_descendant(closer.process.id, shared_.inodes.get_inode(*handle.get_node()).id);
 }
 
 std::function<bool()> FileCommitter::watch_changes(KernelInode& node) {
   const auto controller = find_controller(node);
   if (!controller) return [] { return false; };
-  return [controller, epoch = controller->query_writers(std::mem_fn(&WriterTable::get_last_change_epoch))] {
-    return controller->query_writers([&](const WriterTable& writers) { return writers.is_pending(epoch); });
+  const FlushNumber change_flush =
+      controller->get_executor().query_state([](const FlushState& state) { return state.writers.change_flush; });
+  return [controller, change_flush] {
+    return controller->get_executor().query_state(
+        [&](const FlushState& state) { return state.is_pending(change_flush); });
   };
 }
 
 void FileCommitter::run_after_pending_tasks(KernelInode& node, std::function<void()> callback) {
   const auto controller = find_controller(node);
-  controller ? controller->run_after_pending_tasks(std::move(callback)) : callback();
+  controller ? controller->get_executor().tasks.run_when_idle(std::move(callback)) : callback();
 }
 
 void FileCommitter::run_after_all_tasks(SteadyClock::time_point min_start_time, std::function<void()> callback) {
   auto controllers = list_controllers();
-  std::erase_if(controllers, [&](const auto& controller) { return controller->get_last_task_time() < min_start_time; });
+  std::erase_if(controllers, [&](const auto& controller) {
+    return controller->get_executor().tasks.get_last_start_time() < min_start_time;
+  });
   const auto count_down = [remaining_count = std::make_shared<std::atomic<size_t>>(controllers.size() + 1),
                            callback = std::make_shared<std::function<void()>>(std::move(callback))] {
     if (--*remaining_count == 0) (*callback)();
   };
-  for (const auto& controller : controllers) controller->run_after_pending_tasks(count_down);
+  for (const auto& controller : controllers) controller->get_executor().tasks.run_when_idle(count_down);
   count_down();
 }
 
 void FileCommitter::stop_files(bool is_connected) {
   shared_.is_stopped = true;
   for (const auto& controller : list_controllers()) controller->stop_file(is_connected);
+}
+
+bool FileCommitter::is_idle() {
+  const auto has_no_task = [](const auto& controller) { return controller->get_executor().tasks.is_idle(); };
+  return periodic_commits_.is_idle() && std::ranges::all_of(list_controllers(), has_no_task) &&
+         shared_.drafts.is_idle();
 }
 
 void FileCommitter::wait_until_idle(Deadline deadline) {

@@ -28,9 +28,11 @@ class FileCommitter {
   // With `commit=fsync`, the next settle_failed_changes() discards the changes if only inheritors hold them. Fails if
   // that is unknown.
   Status detect_unsynced_close(KernelInode& node, FirstSaveAction action) EXCLUDES(mutex_);
-  // The three above, for a call that publishes `node` and may hold the kernel's inode and directory locks.
+  // Must precede a rename or a link of `node`. Fails with kIo if a holder could still sync its abandoned changes, and
+  // otherwise discards the changes that no writer will flush. The caller may hold the kernel's inode and directory
+  // locks, so it waits for resolution_timeout at most.
   Status settle_published_file(KernelInode& node, FirstSaveAction action, const Caller& caller) EXCLUDES(mutex_);
-  // See FlushController.
+  // Waits, for resolution_timeout at most, for the discard that the last close of a file with `commit=fsync` begins.
   void settle_unsynced_close(KernelInode& node) EXCLUDES(mutex_);
   // False if settle_published_file() would do nothing. Does not wait.
   bool may_need_discard(KernelInode& node) EXCLUDES(mutex_);
@@ -42,19 +44,17 @@ class FileCommitter {
   // Whether the file has changes that a killed writer or a failed close left.
   bool has_failed_changes(FileHandle& handle) { return handle.get_flush_controller().has_failed_changes(); }
   bool has_failed_changes(KernelInode& node) EXCLUDES(mutex_);
-  bool has_written(FileHandle& handle) {
-    return handle.get_flush_controller().query_writers(
-        [&](const WriterTable& writers) { return writers.has_written(handle); });
-  }
+  // Whether a change has ever been made through `handle`.
+  static bool has_written(FileHandle& handle);
   // Must precede the first lock on the file, so that earlier stores to mappings do not count as made under that lock.
   static void write_back_unlocked_stores(FileHandle& handle, const Caller& caller);
   // Whether the caller has no part in the file's changes, which another process began outside any lock and may finish.
   bool has_only_foreign_edit(FileHandle& handle, const Caller& caller);
   // Takes over the caller's reference to the handle's node.
   void add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
-  // RELEASE. Never waits: what the handle leaves dirty is committed or discarded in the background.
   // Must follow add_handle() in a writable open, while the opener has no descriptor of `handle`.
   void record_other_descriptors(FileHandle& handle);
+  // RELEASE. Never waits: what the handle leaves dirty is committed or discarded in the background.
   void release_handle(FileHandle& handle);
   // The policy that a new handle would get. It is fixed while the file has a writable one. For a journal of SQLite it
   // is that of its database.
@@ -72,7 +72,7 @@ class FileCommitter {
   // A flush that the caller asked for in a request that does not hold the inode lock. It includes the stores to
   // mappings. The caller must hold no lock.
   Status flush_file(FileHandle& handle, const Caller& caller);
-  // The same for a node of which the caller has no handle. Does nothing if it is not open.
+  // As flush_file(), for a node of which the caller has no handle. Does nothing if `node` is not open.
   Status flush_node(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
   // The kernel inodes of file `id` that have a writable handle.
   std::vector<KernelInodePointer> list_writable_nodes(InodeId id) EXCLUDES(mutex_);
@@ -88,18 +88,15 @@ class FileCommitter {
   // Calls `callback` once the commits and discards that earlier closes and releases of `node` left to the background
   // have ended: at once if there are none, and otherwise on another thread, with no lock held.
   void run_after_pending_tasks(KernelInode& node, std::function<void()> callback) EXCLUDES(mutex_);
-  // The same for every open file that has started such a task at `min_start_time` or later.
+  // Calls `callback` once each open file that has started a background task since `min_start_time` has none running.
   void run_after_all_tasks(SteadyClock::time_point min_start_time, std::function<void()> callback) EXCLUDES(mutex_);
 
   // Refuses changes from now on, and treats every open file as if its writers had been killed. Does not wait.
   void stop_files(bool is_connected) EXCLUDES(mutex_);
   // Fails after stop_files(). A request that confirms or publishes data must check it first.
-  Status check_not_stopped() const { return shared_.is_stopped ? FlushController::make_stopped_error() : Status(); }
+  Status check_not_stopped() const { return shared_.is_stopped ? make_refusal_error(Refusal::kStopped) : Status(); }
   // Whether no commit, discard or draft is running in the background.
-  bool is_idle() EXCLUDES(mutex_) {
-    return periodic_commits_.is_idle() &&
-           std::ranges::none_of(list_controllers(), &FlushController::has_running_tasks) && shared_.drafts.is_idle();
-  }
+  bool is_idle() EXCLUDES(mutex_);
   PeriodicCommitter& get_periodic_committer() { return periodic_commits_; }
   // Waits until no flush, discard or draft is running.
   void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
@@ -109,13 +106,10 @@ class FileCommitter {
  private:
   friend StateCodec<FileCommitter>;
 
-  using Closer = FlushController::Closer;
-  using CutMode = FlushController::CutMode;
-
   Status run_close(FileHandle& handle, const Caller& caller, CloserStatus& closer_status);
-  bool has_own_duplicate(FileHandle& handle, const Closer& closer);
+  bool has_own_duplicate(FileHandle& handle, const ClosingProcess& closer, const Caller& caller);
   // Also looks at the closer's descendants.
-  bool has_duplicate(FileHandle& handle, const Closer& closer);
+  bool has_duplicate(FileHandle& handle, const ClosingProcess& closer, const Caller& caller);
   std::vector<std::shared_ptr<FlushController>> list_controllers() EXCLUDES(mutex_);
   std::shared_ptr<FlushController> find_controller(KernelInode& node) EXCLUDES(mutex_);
 
@@ -124,7 +118,7 @@ class FileCommitter {
   Mutex mutex_;
   std::map<KernelInodeId, std::weak_ptr<FlushController>> controllers_ GUARDED_BY(mutex_);
   size_t cleanup_threshold_ GUARDED_BY(mutex_) = 0;
-  FlushController::Shared shared_;
+  FlushEnvironment shared_;
   PeriodicCommitter periodic_commits_{shared_.environment.options};
 };
 

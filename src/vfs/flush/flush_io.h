@@ -5,7 +5,7 @@
 
 namespace sparsefs::vfs {
 
-// The calls of a FlushController that wait for the kernel or the cluster. The caller holds a reference to the file,
+// The calls of a FlushExecutor that wait for the kernel or the cluster. The caller holds a reference to the file,
 // and no lock. Thread-safe.
 class FlushIo {
  public:

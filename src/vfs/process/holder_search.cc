@@ -22,4 +22,11 @@ bool has_active_mapping_inheritor(ProcessInspector& processes, metadata::InodeId
                              [&](ProcessId process_id) { return processes.has_used_mapping(process_id, inode_id); });
 }
 
+bool has_no_other_mapper(ProcessInspector& processes, metadata::InodeId inode_id, uint64_t open_tick_count,
+                         ProcessId mapper_id) {
+  MappingProcesses mappers = processes.list_mapping_processes(inode_id, open_tick_count);
+  mappers.ids.erase(mapper_id);
+  return mappers.is_complete && mappers.ids.empty();
+}
+
 }  // namespace sparsefs::vfs

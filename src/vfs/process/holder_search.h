@@ -11,5 +11,8 @@ Result<bool> has_writable_holder(ProcessInspector& processes, const std::set<Pro
 // Whether a process that has started since `open_tick_count` uses a shared writable mapping of the file. Its access to
 // a cached page sends no request.
 bool has_active_mapping_inheritor(ProcessInspector& processes, metadata::InodeId inode_id, uint64_t open_tick_count);
+// Whether certainly no process but `mapper_id` that has started since `open_tick_count` has such a mapping.
+bool has_no_other_mapper(ProcessInspector& processes, metadata::InodeId inode_id, uint64_t open_tick_count,
+                         ProcessId mapper_id);
 
 }  // namespace sparsefs::vfs

@@ -38,7 +38,8 @@ TEST_F(ClosedFilePublisherTest, CloseSurvivesADiscardThatPrecedesItsAnnouncement
   wait_until([&] { return !handle->check_usable(); });
   host.deliver_releases();
   wait_until([&] { return !host.get_filesystem().get_inodes().get_file(*handle->get_node()); });
-  EXPECT_TRUE(handle->get_flush_controller().announce_unsynced_close({.caller = host.make_caller(process)}));
+  EXPECT_TRUE(
+      handle->get_flush_controller().announce_unsynced_close(host.make_caller(process), ProcessPhase::kRunning));
   EXPECT_FALSE(host.close_descriptor(process, handle));
 }
 

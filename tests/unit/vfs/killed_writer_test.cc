@@ -500,8 +500,7 @@ class DeathDuringCommitTest : public KilledWriterTest {
     InodeTable& inodes = host.get_filesystem().get_inodes();
     inodes.copy_reference(*handle->get_node());
     auto result = std::async(std::launch::async, [=, &inodes] {
-      Status status =
-          handle->get_flush_controller().flush_file(nullptr, caller, FlushController::CutMode::kUseBarrier, kind);
+      Status status = handle->get_flush_controller().flush_file(nullptr, caller, CutMode::kUseBarrier, kind);
       inodes.remove_reference(*handle->get_node());
       return status;
     });
