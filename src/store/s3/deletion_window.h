@@ -9,8 +9,8 @@ namespace sparsefs::store {
 // window of successes. Thread-safe.
 class DeletionWindow {
  public:
-  static constexpr size_t kInitialKeyCount = 1000;
-  static constexpr size_t kMinKeyCount = 100;
+  static constexpr size_t kInitialKeyCount = 2000;
+  static constexpr size_t kMinKeyCount = 500;
   static constexpr size_t kMaxKeyCount = 32'000;
 
   explicit DeletionWindow(size_t max_batch_size) : max_batch_size_(max_batch_size) {}

@@ -15,7 +15,7 @@ size_t get_batch_size(DeletionWindow& window) {
 
 TEST(DeletionWindow, GrowsWithSuccessesAndShrinksWithFailures) {
   DeletionWindow window(1000);
-  EXPECT_EQ(get_batch_size(window), 250);
+  EXPECT_EQ(get_batch_size(window), 500);
   for (int count = 0; count < 1000; ++count) window.record_success(get_batch_size(window));
   EXPECT_EQ(get_batch_size(window), 1000);
   for (int count = 0; count < 10; ++count) window.record_failure();
