@@ -69,7 +69,7 @@ lint-files: configure-development
 lint: lint-files
 	ruff check .
 	ruff format --check .
-	mypy $(shell find $(wildcard bench examples harness packaging) -name '*.py')
+	mypy $(shell find $(wildcard bench examples harness packaging python) -name '*.py')
 
 clean:
 	rm -rf build build-*

@@ -1,0 +1,118 @@
+#include "metadata/edit/edit_collection.h"
+
+#include <sys/stat.h>
+
+#include "base/context_factory.h"
+#include "base/metrics.h"
+#include "etcd/compaction_retry.h"
+#include "metadata/edit/edit_record.h"
+#include "metadata/keys.h"
+#include "metadata/namespace/namespace.h"
+#include "metadata/records.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+constexpr size_t kConcurrency = 16;
+// How long a client has to open the lease of a new edit. A wrong clock can only fail that open.
+constexpr Duration kPendingTimeout = std::chrono::minutes(10);
+
+class EditCollector {
+ public:
+  EditCollector(Namespace& directory_tree, const ContextFactory& contexts)
+      : directory_tree_(directory_tree), etcd_(directory_tree.get_etcd()), contexts_(contexts) {}
+
+  Status collect_edits(std::span<const Edit> edits, Timestamp now) {
+    return pool_.run_parallel(edits.size(), kConcurrency, [&](size_t index) {
+      // Another collector was first, or an orphaned process still creates files. The next pass sees what is left.
+      const Status status = collect_edit(edits[index], now);
+      return has_error_code(status, ErrorCode::kNotFound) || has_error_code(status, ErrorCode::kNotEmpty) ? Status()
+                                                                                                          : status;
+    });
+  }
+
+ private:
+  Status collect_edit(Edit edit, Timestamp now) {
+    static auto& collected_count = get_counter("collected_edits", "Ended or abandoned edits that were removed");
+    if (TRY(etcd_.get(edit.get_lease_key(), contexts_.make_context()))) {
+      if (edit.start_sequence == 0 && now < edit.time + kPendingTimeout) return {};
+      const auto has_no_pin = etcd::require_no_keys(keys::format_prefix(keys::kReaders, edit.get_lease_id()));
+      if (!TRY(end_edit(etcd_, edit, {has_no_pin}, contexts_.make_context()))) return {};
+    }
+    edit = TRY(read_edit(etcd_, edit.id, contexts_.make_context()));  // It may have been published since the scan.
+    if (TRY(retains_previous_state(edit))) return remove_entries(edit.id, make_result_name(edit.id, edit.result_id).name);
+    if (const Status status = remove_tree(edit.get_entry_name(), edit.id); !has_error_code(status, ErrorCode::kNotFound)) {
+      TRY(status);
+    }
+    const etcd::Transaction deletion{{etcd::require_absent(keys::format_attributes(edit.id))},
+                                     {etcd::make_prefix_delete(edit.get_key_prefix())}};
+    if (TRY(etcd_.execute(deletion, contexts_.make_context())).succeeded) collected_count.Increment();
+    return {};
+  }
+
+  // A result is in the directory of an edit until it is published, and again once a later edit has replaced it.
+  Result<bool> retains_previous_state(const Edit& edit) {
+    if (edit.result_id == 0) return false;
+    const Result<Inode> result = directory_tree_.get_inode(edit.result_id, contexts_.make_context());
+    if (has_error_code(result, ErrorCode::kNotFound)) return false;
+    if (!TRY(result).extended_attributes.contains(kPreviousAttribute)) return false;
+    return TRY(directory_tree_.get_inode(result->parent, contexts_.make_context())).parent != kEditRootId;
+  }
+
+  Status remove_tree(const EntryName& name, InodeId id) {
+    TRY(remove_entries(id, ""));
+    return directory_tree_.remove_directory(name, contexts_.make_context());
+  }
+
+  Status remove_entries(InodeId id, const std::string& kept_name) {
+    for (std::string after;;) {
+      const auto entries = TRY(directory_tree_.list_directory(id, after, contexts_.make_context()));
+      TRY(pool_.run_parallel(entries.size(), kConcurrency, [&](size_t index) -> Status {
+        const auto& [name, inode] = entries[index];
+        if (name == kept_name) return {};
+        if (S_ISDIR(inode.mode)) return remove_tree({id, name}, inode.id);
+        TRY(directory_tree_.unlink({id, name}, contexts_.make_context()));
+        return {};
+      }));
+      if (entries.size() < kDirectoryPageSize) return {};
+      after = entries.back().name;
+    }
+  }
+
+  Namespace& directory_tree_;
+  etcd::KeyValueStore& etcd_;
+  const ContextFactory& contexts_;
+  ThreadPool pool_{"collect-edits", kConcurrency};
+};
+
+}  // namespace
+
+Status collect_edits(etcd::KeyValueStore& etcd, Timestamp now, const CallContext& context) {
+  const ContextFactory contexts(context);
+  std::vector<Edit> edits;
+  const auto add_edit = [&](const etcd::KeyValue& key) -> Status {
+    if (key.key.ends_with("/record")) edits.push_back(TRY(decode_edit(key)));
+    return {};
+  };
+  TRY(etcd::retry_while_compacted(context, [&] {
+    edits.clear();
+    return etcd.scan(kEditKeys, 0, add_edit, context);
+  }));
+  if (edits.empty()) return {};
+  const auto directory_tree = TRY(Namespace::open(etcd, contexts.make_context()));
+  return EditCollector(*directory_tree, contexts).collect_edits(edits, now);
+}
+
+Result<bool> is_in_previous_state(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context) {
+  // An entry of an edit's directory is a part or a previous state.
+  for (Inode child; id != kRootInodeId;) {
+    TRY(check_context(context, "reading the ancestors of a directory"));
+    Inode directory = TRY(read_inode(etcd, id, 0, context)).inode;
+    if (directory.parent == kEditRootId) return !is_working_copy(child);
+    id = directory.parent;
+    child = std::move(directory);
+  }
+  return false;
+}
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "base/context_factory.h"
+#include "base/thread_pool.h"
+#include "metadata/edit/tree_state.h"
+#include "metadata/namespace/namespace.h"
+#include "metadata/session/update_applier.h"
+
+namespace sparsefs::metadata {
+
+// Adds the keys of a new inode and its entry. A regular file gets `commit` as its head, or else an empty one.
+void add_creation_writes(const EntryName& name, const Inode& inode, std::vector<etcd::Operation>& writes,
+                         const HistoryEntry* commit = nullptr);
+
+struct CloneRequest {
+  // Its inodes have the attributes that the clones get. The cloner chooses link counts and inherited policies.
+  TreeState tree;
+  EntryName name;  // Free, and in a directory that no user can change.
+  Policy parent_policy;
+  InodeId top_id = 0;  // The ID of the top's clone.
+  // Empty, or for each entry a regular file whose history its clone continues, or 0.
+  std::vector<InodeId> predecessor_ids;
+};
+
+// Creates copies of trees that share the chunks of their sources, with many inodes in each etcd transaction. It never
+// leaves an inode without an entry. Thread-safe.
+class TreeCloner {
+ public:
+  TreeCloner(Namespace& directory_tree, ThreadPool& pool) : directory_tree_(directory_tree), pool_(pool) {}
+
+  // Each update is conditional on `lease_key`. Each file gets one synced commit with the host and author of `commit`.
+  Status clone_trees(std::span<const CloneRequest> requests, const std::string& lease_key, const HistoryEntry& commit,
+                     const ContextFactory& contexts);
+
+ private:
+  Namespace& directory_tree_;
+  ThreadPool& pool_;
+  UpdateApplier applier_{directory_tree_.get_etcd()};
+};
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,178 @@
+#include "vfs/edit/edit_publisher.h"
+
+#include <ranges>
+
+#include "metadata/edit/edit_collection.h"
+#include "metadata/keys.h"
+#include "metadata/records.h"
+#include "vfs/edit/part_committer.h"
+#include "vfs/edit/working_copies.h"
+#include "vfs/edit/write_settler.h"
+#include "vfs/inode/inode_table.h"
+#include "vfs/names/name_locks.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+using metadata::quote_name;
+using metadata::TreeState;
+namespace keys = metadata::keys;
+
+// The other conditions of a rename leave room for this many.
+constexpr size_t kMaxComparedInodeCount = 72;
+
+std::unexpected<Error> make_changed_error(const EditCall& call) {
+  return make_error(ErrorCode::kConflict, "{} has changed since the edit began", quote_name(call.edit.target.name));
+}
+
+Status check_parent_is_current(const EditCall& call) {
+  if (!TRY(metadata::is_in_previous_state(call.etcd, call.edit.target.parent, call.make_context()))) return {};
+  return make_error(ErrorCode::kConflict, "another edit has replaced a directory above {}",
+                    quote_name(call.edit.target.name));
+}
+
+Result<bool> is_published(const EditCall& call) {
+  const metadata::Edit& edit = call.edit;
+  if (edit.result_id == 0) return has_committed_parts(call, TRY(call.find_inode(edit.target)).value_or(Inode()).id);
+  return TRY(call.find_inode(metadata::make_result_name(edit.id, edit.result_id))).value_or(Inode()).id != edit.result_id;
+}
+
+// Returns the working copy of each part, or the clones, once their heads have all their writes.
+Result<std::vector<Part>> settle_parts(const EditCall& call) {
+  const metadata::Edit& edit = call.edit;
+  std::vector<Part> parts(edit.part_count);
+  TRY(call.mount.pool.run_parallel(parts.size(), kEditConcurrency, [&](size_t index) -> Status {
+    const Inode inode = TRY(call.find_inode({edit.get_part_id(index), edit.target.name})).value_or(Inode());
+    parts[index] = {inode.id, std::format("part {}", index), index, S_ISDIR(inode.mode)};
+    // A rank with no data need not create its part of a new file.
+    if (inode.id == 0 ? edit.base.inode_id == 0 : S_ISREG(inode.mode) || (S_ISDIR(inode.mode) && parts.size() == 1)) return {};
+    return make_error(ErrorCode::kInvalidArgument, "the working copy of part {} was removed, or has another file type", index);
+  }));
+  std::erase_if(parts, [](const Part& part) { return part.inode_id == 0; });
+  if (edit.part_count == 0) {
+    for (const std::string& member : TRY(list_edit_members(call.etcd, edit, metadata::EditSet::kClones, call.make_context()))) {
+      parts.push_back({TRY(keys::parse_number(member, "")), quote_name(member.substr(keys::kNumberLength))});
+    }
+  }
+  if (parts.empty()) return make_error(ErrorCode::kNotFound, "the edit has not created {}", quote_name(edit.target.name));
+  std::vector<EditedFile> files;
+  for (const Part& part : parts) files.push_back({part.inode_id, part.index});
+  if (parts.front().is_directory) files = TRY(list_part_files(call, 0));
+  TRY(settle_writes(call, files));
+  return parts;
+}
+
+// Clones the working copy, with the attributes and the policies that it will have beside the target.
+Result<InodeId> create_result(const EditCall& call, std::span<const Part> parts, const Inode& parent,
+                              const std::optional<Inode>& target) {
+  const InodeId id = metadata::generate_inode_id();
+  metadata::CloneRequest request{TRY(metadata::read_tree_state(call.etcd, parts.front().inode_id, call.make_context())),
+                                 metadata::make_result_name(call.edit.id, id), parent.policy, id};
+  TRY(call.check_source(request.tree));
+  remove_working_attributes(request.tree);
+  Inode& top = request.tree.entries.front().inode;
+  if (parts.size() > 1) top.head = {};
+  if (target) {
+    top.extended_attributes[metadata::kPreviousAttribute] = std::format("{:016x}", call.edit.id);
+    request.predecessor_ids =
+        metadata::match_entries(request.tree, TRY(metadata::read_tree_state(call.etcd, target->id, call.make_context())));
+  }
+  TRY(call.clone_trees({&request, 1}));
+  if (parts.size() > 1) TRY(commit_parts(call, parts, request.name, id));
+  return id;
+}
+
+// A commit or a change of an entry writes a key of its inode. etcd cannot compare those of a larger tree, whose
+// remaining inodes are checked only by the read just before the rename.
+Result<std::vector<etcd::Compare>> require_unchanged_tree(const EditCall& call, InodeId id) {
+  TreeState tree = TRY(metadata::read_tree_state(call.etcd, id, call.make_context()));
+  TRY(call.check_source(tree));
+  if (call.edit.replaces_head) return {};
+  if (tree.compute_hash() != call.edit.tree_hash) return make_error(ErrorCode::kStale, "the tree has changed");
+  std::vector<etcd::Compare> conditions;
+  for (const metadata::TreeEntry& entry : tree.entries | std::views::take(kMaxComparedInodeCount)) {
+    const std::string prefix = keys::format_prefix(keys::kInodes, entry.inode.id);
+    conditions.emplace_back(etcd::require_unchanged_since(prefix, tree.sequence)).range_end = etcd::get_prefix_end(prefix);
+  }
+  return conditions;
+}
+
+Status rename_result(const EditCall& call, const std::optional<Inode>& target) {
+  const metadata::Edit& edit = call.edit;
+  const CallContext context = call.make_context();
+  // An error other than kConflict ends the attempts of the rename.
+  const auto make_fence = [&](std::span<const Inode> inodes) -> Result<std::vector<etcd::Compare>> {
+    if (inodes.front().id != edit.result_id || (target && inodes.back().id != target->id)) {
+      return make_error(ErrorCode::kStale, "an entry has changed");
+    }
+    TRY(metadata::check_edit_is_live(call.etcd, edit, context));
+    TRY(call.check_target(target ? std::optional(inodes.back()) : std::nullopt));
+    auto conditions = target ? TRY(require_unchanged_tree(call, target->id)) : std::vector<etcd::Compare>();
+    conditions.push_back(etcd::require_present(edit.get_lease_key()));
+    return conditions;
+  };
+  const auto change = TRY(call.mount.name_locks.begin_change({edit.target}, context));
+  const auto result = call.directory_tree.rename(metadata::make_result_name(edit.id, edit.result_id), edit.target,
+                                                 target ? metadata::RenameMode::kExchange : metadata::RenameMode::kNoReplace,
+                                                 context, nullptr, {.make_fence = make_fence});
+  call.mount.inodes.get_names().record_name_change(edit.target);
+  if (!has_error_code(result, ErrorCode::kStale) && !has_error_code(result, ErrorCode::kExists) &&
+      !has_error_code(result, ErrorCode::kNotFound)) {
+    return result.transform([](const auto& /*renamed*/) {});
+  }
+  // The rename of an earlier call may have arrived meanwhile.
+  if (TRY(is_published(call))) return {};
+  TRY(metadata::check_edit_is_live(call.etcd, edit, context));
+  return make_changed_error(call);
+}
+
+Status publish_parts(EditCall& call, std::span<const Part> parts) {
+  metadata::Edit& edit = call.edit;
+  const std::optional<Inode> target = TRY(call.find_inode(edit.target));
+  if (!edit.replaces_head && target.value_or(Inode()).id != edit.base.inode_id) return make_changed_error(call);
+  const Inode parent = TRY(call.check_target(target));
+  if (target && S_ISDIR(target->mode) != parts.front().is_directory) {
+    return make_error(ErrorCode::kInvalidArgument, "only one of {} and its working copy is a directory",
+                      quote_name(edit.target.name));
+  }
+  if (target && S_ISREG(target->mode) && edit.result_id == 0) return commit_parts(call, parts, edit.target, target->id);
+  if (target && S_ISREG(target->mode)) return make_changed_error(call);
+  if (edit.result_id == 0) {
+    const InodeId result_id = TRY(create_result(call, parts, parent, target));
+    edit = TRY(metadata::set_edit_result(call.etcd, edit.id, result_id, call.make_context()));
+  }
+  return rename_result(call, target);
+}
+
+}  // namespace
+
+Status publish_edit(EditCall& call) {
+  if (TRY(is_published(call))) return {};
+  TRY(metadata::check_edit_is_live(call.etcd, call.edit, call.make_context()));
+  const std::vector<Part> parts = TRY(settle_parts(call));
+  TRY(check_parent_is_current(call));
+  TRY(publish_parts(call, parts));
+  // No condition of the update covers the ancestors. If one was replaced, the update is only in its previous state.
+  const Status status = check_parent_is_current(call);
+  return has_error_code(status, ErrorCode::kConflict) ? status : Status();
+}
+
+Status add_clones(const EditCall& call, const Inode& directory, std::span<const std::string> names) {
+  if (call.edit.start_sequence == 0 || call.edit.part_count != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "only an edit that was started with no parts can merge clones");
+  }
+  TRY(call.check_access(TRY(call.directory_tree.get_inode(directory.id, call.make_context())), S_IXOTH,
+                        "the directory of the clones"));
+  std::vector<std::string> members(names.size());
+  TRY(call.mount.pool.run_parallel(names.size(), kEditConcurrency, [&](size_t index) -> Status {
+    const Inode clone = TRY(call.directory_tree.lookup({directory.id, names[index]}, call.make_context()));
+    if (!S_ISREG(clone.mode)) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file", quote_name(names[index]));
+    }
+    members[index] = std::format("{:016x}{}", clone.id, names[index]);
+    return call.check_access(clone, S_IROTH, quote_name(names[index]));
+  }));
+  return metadata::add_edit_members(call.etcd, call.edit, metadata::EditSet::kClones, members, call.make_context());
+}
+
+}  // namespace sparsefs::vfs

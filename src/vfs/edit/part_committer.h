@@ -1,0 +1,23 @@
+#pragma once
+
+#include "vfs/edit/edit_call.h"
+
+// The conditional commit of clones onto their origin. It stores at most tree nodes, and no file data.
+namespace sparsefs::vfs {
+
+// A working copy, or a clone of a merge.
+struct Part {
+  InodeId inode_id = 0;
+  std::string name;  // For error messages.
+  uint64_t index = 0;
+  bool is_directory = false;
+};
+
+// Makes one synced commit to the regular file `id`, which must have `name`, with the changes of the heads of `parts`.
+// Its errors are those of publish_edit().
+Status commit_parts(const EditCall& call, std::span<const Part> parts, const EntryName& name, InodeId id);
+
+// Whether the history of file `id` has that commit.
+Result<bool> has_committed_parts(const EditCall& call, InodeId id);
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,188 @@
+#include "vfs/edit/working_copies.h"
+
+#include <nlohmann/json.hpp>
+
+#include "maintenance/backup/snapshot_manager.h"
+#include "metadata/history/history.h"
+#include "metadata/history/unsynced_writes.h"
+#include "vfs/control/snapshot_view.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+using metadata::CloneRequest;
+using metadata::kWorkingCopyAttribute;
+using metadata::TreeEntry;
+using metadata::TreeState;
+
+// Every write reaches the working copy, however its process ends, and no host's commit drops that of another.
+metadata::Policy make_working_policy(const metadata::Policy& target_policy) {
+  metadata::Policy policy = target_policy;
+  policy.commit = metadata::CommitPolicy::kAlways;
+  if (policy.conflict != metadata::ConflictPolicy::kAppend) policy.conflict = metadata::ConflictPolicy::kRefuse;
+  policy.keep_revisions.reset();
+  policy.keep_for.reset();
+  return policy;
+}
+
+void add_working_attributes(Inode& inode) {
+  inode.extended_attributes.erase(metadata::kPreviousAttribute);
+  if (S_ISREG(inode.mode)) inode.extended_attributes[kWorkingCopyAttribute] = "";
+  if (!S_ISDIR(inode.mode)) return;
+  // A directory in another working copy already has it.
+  inode.extended_attributes.emplace(kWorkingCopyAttribute,
+                                    nlohmann::json(metadata::format_policy_values(inode.own_policy)).dump());
+  inode.own_policy = make_working_policy(inode.policy);
+}
+
+void give_to_caller(Inode& inode, const Caller& caller) {
+  if (caller.uid == 0 || inode.uid == caller.uid) return;
+  inode.uid = caller.uid;
+  inode.gid = caller.gid;
+  if (!S_ISDIR(inode.mode)) inode.mode &= ~(S_ISUID | S_ISGID);
+}
+
+// The empty head of such a file is no version of it.
+Status check_no_unpublished_save(const EditCall& call, const TreeState& tree) {
+  std::set<InodeId> ids;
+  for (const TreeEntry& entry : tree.entries) {
+    if (S_ISREG(entry.inode.mode) && entry.inode.head.revision.size == 0) ids.insert(entry.inode.id);
+  }
+  if (ids.empty()) return {};
+  for (const auto& write : TRY(metadata::list_unsynced_writes(call.etcd, ids, call.make_context()))) {
+    const auto entry = std::ranges::find(tree.entries, write.inode_id, [](const auto& other) { return other.inode.id; });
+    if (write.cause != metadata::UnsyncedCause::kPolicy || write.base_sequence != entry->inode.head.sequence) continue;
+    return make_error(ErrorCode::kIo, "the first save of {} is not published: sync it on host {}, or remove it",
+                      tree.format_path(entry - tree.entries.begin()), metadata::quote_name(write.host_name));
+  }
+  return {};
+}
+
+Result<TreeState> read_live_tree(const EditCall& call, InodeId id) {
+  TreeState tree = TRY(metadata::read_tree_state(call.etcd, id, call.make_context()));
+  TRY(call.check_source(tree));
+  TRY(check_no_unpublished_save(call, tree));
+  return tree;
+}
+
+// The kernel has checked the permissions of the revision at the open.
+Result<TreeState> read_revision(const EditCall& call, const Inode& inode) {
+  const auto revision = TRY(call.services.session.pin_history(inode.id, inode.head.sequence, call.make_context()));
+  return TreeState{{{.inode = inode, .history_key = revision.pin->get_state().history_key}}};
+}
+
+Result<TreeState> read_snapshot_tree(const EditCall& call, const Inode& top, SnapshotView& snapshots) {
+  const etcd::Sequence snapshot_id = top.head.sequence;
+  const auto snapshot = TRY(snapshots.get_manager().load_tree_by_id(snapshot_id, call.contexts));
+  const auto root = TRY(call.etcd.get(metadata::format_image_root_key(snapshot->get_root().name), call.make_context()));
+  if (!root || TRY(metadata::decode_image_root(*root)).sequence != snapshot_id) {
+    return make_error(ErrorCode::kNotFound, "snapshot {} has been deleted", snapshot_id);
+  }
+  TreeState tree{.entries = {{.inode = TRY(snapshot->get_inode(top.id))}},
+                 .retention_conditions = {etcd::require_mod_revision(root->key, root->mod_revision)}};
+  for (size_t index = 0; index < tree.entries.size(); ++index) {
+    const InodeId id = tree.entries[index].inode.id;
+    for (auto page = snapshot->list_directory(id, ""); !page.empty();
+         page = snapshot->list_directory(id, page.back().name)) {
+      for (const metadata::DirectoryEntry& entry : page) tree.entries.push_back({index, entry.name, entry.inode});
+    }
+  }
+  TRY(call.check_source(tree));
+  return tree;
+}
+
+// A new inode gets the group that it would get beside the target.
+Inode make_part_directory(const EditCall& call, const Inode& parent) {
+  const Timestamp now = get_wall_time();
+  return {.mode = S_IFDIR | S_IRWXU | (parent.mode & S_ISGID),
+          .uid = call.caller.uid,
+          .gid = (parent.mode & S_ISGID) != 0 ? parent.gid : call.caller.gid,
+          .atime = now,
+          .mtime = now,
+          .own_policy = make_working_policy(parent.policy),
+          .extended_attributes = {{kWorkingCopyAttribute, ""}}};
+}
+
+}  // namespace
+
+Result<std::optional<TreeState>> start_edit(EditCall& call, uint64_t part_count) {
+  metadata::Edit& edit = call.edit;
+  if (edit.start_sequence != 0) return make_error(ErrorCode::kExists, "the edit has already been started");
+  if (part_count > metadata::kMaxPartCount) {
+    return make_error(ErrorCode::kInvalidArgument, "part_count is {}, and the limit is {}", part_count,
+                      metadata::kMaxPartCount);
+  }
+  const std::optional<Inode> target = TRY(call.find_inode(edit.target));
+  TRY(call.check_target(target));
+  std::optional<TreeState> tree;
+  if (target) {
+    tree = TRY(read_live_tree(call, target->id));
+    edit.base = {target->id, tree->entries.front().inode.head.sequence};
+    if (S_ISDIR(target->mode)) edit.tree_hash = tree->compute_hash();
+  }
+  edit.part_count = edit.tree_hash.empty() ? part_count : std::min<uint64_t>(part_count, 1);
+  edit = TRY(metadata::start_edit(call.etcd, edit, call.make_context()));
+  return tree;
+}
+
+Status create_working_copies(const EditCall& call, const std::optional<TreeState>& tree) {
+  const metadata::Edit& edit = call.edit;
+  const Inode parent = TRY(call.directory_tree.get_inode(edit.target.parent, call.make_context()));
+  TreeState part = tree.value_or(TreeState());
+  for (TreeEntry& entry : part.entries) {
+    add_working_attributes(entry.inode);
+    ++entry.parent_index;
+  }
+  std::vector<CloneRequest> requests;
+  if (tree) {
+    TreeEntry& top = part.entries.front();
+    top.parent_index = 0;
+    top.name = edit.target.name;
+    if (S_ISREG(top.inode.mode)) give_to_caller(top.inode, call.caller);
+    if (S_ISREG(top.inode.mode) && top.inode.id == edit.base.inode_id && top.inode.head.sequence == edit.base.sequence) {
+      requests.push_back({{{top}}, {edit.id, "base"}, {}, edit.get_base_copy_id()});
+      requests.back().tree.entries.front().inode.mode = S_IFREG;
+      requests.back().tree.entries.front().inode.uid = 0;
+    }
+  }
+  part.entries.insert(part.entries.begin(), {.inode = make_part_directory(call, parent)});
+  for (uint64_t index = 0; index < edit.part_count; ++index) {
+    requests.push_back({part, {edit.id, std::to_string(index)}, {}, edit.get_part_id(index)});
+  }
+  return call.clone_trees(requests);
+}
+
+Result<TreeState> read_source(const EditCall& call, KernelInodeKind kind, const Inode& inode, SnapshotView& snapshots) {
+  Result<TreeState> source = make_error(ErrorCode::kInvalidArgument, "a directory of .sparsefs cannot be cloned");
+  if (kind == KernelInodeKind::kInode) source = read_live_tree(call, inode.id);
+  if (kind == KernelInodeKind::kRevisionFile) source = read_revision(call, inode);
+  if (kind == KernelInodeKind::kSnapshotEntry) source = read_snapshot_tree(call, inode, snapshots);
+  TreeState tree = TRY(std::move(source));
+  // The owner of a directory may bring back an earlier state of it with the owners of that state.
+  const std::optional<Inode> target = TRY(call.find_inode(call.edit.target));
+  const auto previous_name = target.and_then(
+      [&](const Inode& directory) { return metadata::resolve_edit_name(directory, metadata::kPreviousName, call.caller.uid); });
+  const bool is_previous_state = previous_name && TRY(call.find_inode(*previous_name)).value_or(Inode()).id == inode.id;
+  for (TreeEntry& entry : tree.entries) {
+    if (!is_previous_state) give_to_caller(entry.inode, call.caller);
+  }
+  if (Inode& top = tree.entries.front().inode; S_ISREG(top.mode)) {
+    top.extended_attributes[metadata::kOriginAttribute] = metadata::encode_origin({top.id, top.head.sequence});
+  }
+  return tree;
+}
+
+void remove_working_attributes(TreeState& tree) {
+  for (TreeEntry& entry : tree.entries) {
+    Inode& inode = entry.inode;
+    inode.extended_attributes.erase(metadata::kPreviousAttribute);
+    const auto marker = inode.extended_attributes.extract(kWorkingCopyAttribute);
+    if (!marker || !S_ISDIR(inode.mode)) continue;
+    const auto values = nlohmann::json::parse(marker.mapped(), nullptr, false);
+    if (values.is_object()) {
+      inode.own_policy = metadata::assign_policy_values({}, values.get<metadata::PolicyValues>()).value_or(metadata::Policy());
+    }
+  }
+}
+
+}  // namespace sparsefs::vfs

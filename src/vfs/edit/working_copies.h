@@ -1,0 +1,23 @@
+#pragma once
+
+#include "vfs/edit/edit_call.h"
+
+namespace sparsefs::vfs {
+
+class SnapshotView;
+
+// Records the base of a pending edit, and returns that file or directory, if any, as it was then.
+Result<std::optional<metadata::TreeState>> start_edit(EditCall& call, uint64_t part_count);
+
+// Creates the parts of a started edit. Each has a clone of `tree`, if there is one, under the name of the target.
+Status create_working_copies(const EditCall& call, const std::optional<metadata::TreeState>& tree);
+
+// Returns what a handle of `kind` and `inode` shows: the committed state of a file or directory, a revision, or a part
+// of a snapshot. The attributes are those for a copy by the caller.
+Result<metadata::TreeState> read_source(const EditCall& call, KernelInodeKind kind, const Inode& inode,
+                                        SnapshotView& snapshots);
+
+// Undoes what create_working_copies() has changed in the attributes.
+void remove_working_attributes(metadata::TreeState& tree);
+
+}  // namespace sparsefs::vfs
