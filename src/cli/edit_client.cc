@@ -5,6 +5,7 @@
 #include <map>
 #include <ranges>
 
+#include "cli/tree_entry.h"
 #include "etcd/etcd_gateway.h"
 #include "fuse/control_client.h"
 
@@ -30,10 +31,8 @@ Result<std::filesystem::path> resolve_path(std::filesystem::path path) {
 
 // The mount would change what such a path covers.
 Status check_not_mount_point(const std::filesystem::path& path) {
-  struct statx attributes{};
-  if (::statx(AT_FDCWD, path.c_str(), 0, 0, &attributes) != 0 || (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
-    return {};
-  }
+  const Result<bool> is_mount_point = TRY(OpenDirectory::open(path.parent_path())).is_mount_point(path.filename());
+  if (has_error_code(is_mount_point, ErrorCode::kNotFound) || !TRY(is_mount_point)) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} is a mount point, and an edit needs its parent", path.string());
 }
 

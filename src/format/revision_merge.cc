@@ -60,7 +60,8 @@ class Merger {
       changes.swap(changes_);
     }
     const std::vector<Overlap> overlaps = TRY(separate_changes(changes));
-    TRY(pool.run_parallel(overlaps.size(), kConcurrency, [&](size_t index) { return resolve_overlap(overlaps[index]); }));
+    TRY(pool.run_parallel(overlaps.size(), kConcurrency,
+                          [&](size_t index) { return resolve_overlap(overlaps[index]); }));
     const MutexLock lock(mutex_);
     std::ranges::sort(edits_, {}, [](const RangeEdit& edit) { return edit.range.offset; });
     return MergedChanges{std::move(edits_), size_};
@@ -105,8 +106,8 @@ class Merger {
     for (auto next = changes.begin(); next != changes.end() || !active.empty();) {
       if (active.empty()) offset = next->edit.range.offset;
       for (; next != changes.end() && next->edit.range.offset == offset; ++next) active.push_back(&*next);
-      uint64_t end = std::min(next == changes.end() ? UINT64_MAX : next->edit.range.offset,
-                              offset < size_ ? size_ : UINT64_MAX);
+      uint64_t end =
+          std::min(next == changes.end() ? UINT64_MAX : next->edit.range.offset, offset < size_ ? size_ : UINT64_MAX);
       std::vector<const Change*> distinct;
       for (const Change* change : active) {
         end = std::min(end, change->edit.range.end());

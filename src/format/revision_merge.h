@@ -22,8 +22,8 @@ struct MergedChanges {
 
 // A part has changed a byte if its value differs from that of the base, which has zeros past its end. The largest size
 // wins, unless a part has shrunk the file. Fails with kConflict if two parts have changed one byte to different values,
-// or if one has shrunk the file and another has chosen a different size or changed a removed byte. Reads data only where
-// the parts have two or more different extents besides that of the base.
+// or if one has shrunk the file and another has chosen a different size or changed a removed byte. Reads data only
+// where the parts have two or more different extents besides that of the base.
 Result<MergedChanges> merge_revisions(ExtentTrees& trees, const Revision& base, std::span<const MergePart> parts,
                                       const ExtentReader& reader, ThreadPool& pool, const CallContext& context);
 

@@ -28,6 +28,8 @@ namespace sparsefs::fuse {
 //                         changes the policy of a directory, and returns the same
 //   {"command": "snapshot", ...}
 //                         see vfs/control/snapshot_queries.h
+//   {"command": "edit", ...}
+//                         see vfs/control/edit_queries.h
 Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request,
                                    int access_mode = O_RDONLY);
 // The same for the open file `path`.

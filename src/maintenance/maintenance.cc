@@ -11,6 +11,7 @@
 #include "maintenance/collection/fencing.h"
 #include "maintenance/repair_task.h"
 #include "maintenance/task_health.h"
+#include "metadata/edit/edit_collection.h"
 #include "metadata/format_version.h"
 #include "metadata/locks/lock_reaper.h"
 #include "metadata/namespace/policy_inheritance.h"
@@ -131,6 +132,9 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
              make_unconditional_pass([&] { return backups.list_backups().transform([](const auto& /*list*/) {}); }));
   start_task("policies", options.interval,
              make_unconditional_pass([&] { return metadata::propagate_policies(etcd, contexts.make_context()); }));
+  start_task("edits", options.interval, make_unconditional_pass([&] {
+               return metadata::collect_edits(etcd, get_wall_time(), contexts.make_context());
+             }));
   start_task("changes", options.interval, make_unconditional_pass([&] { return collector.process_changes(); }));
   start_task("collection", options.collection_interval, [&] { return collector.collect_if_due(); });
   start_task("space", kPollInterval, [&] { return collector.serve_space_request(); });

@@ -5,6 +5,7 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "cli/command.h"
+#include "cli/edit_client.h"
 #include "cli/file_clone.h"
 #include "cli/tree_copy.h"
 #include "cli/user_attributes.h"
@@ -51,12 +52,15 @@ class CloneCommand : public Command {
     if (S_ISDIR(attributes.st_mode) && !target_path_.has_filename()) target_path_ = target_path_.parent_path();
     TRY(check_target(target_path_, attributes.st_dev));
     if (S_ISDIR(attributes.st_mode)) return clone_tree(source_path_, target_path_, stop_token);
+    // If SOURCE gets a commit during the copy, the origin is outdated, and a merge fails. A mount of 0.4.0 has none.
+    const Result<nlohmann::json> origin = read_origin(source, source_path_);
     // TARGET appears whole or not at all.
     const std::filesystem::path temporary_path = target_path_.parent_path() / (".clone-" + generate_random_id());
     const File target = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, attributes.st_mode & 0777));
     Status status = clone_contents(source, source_path_, target, stop_token).and_then([&] {
       return copy_user_attributes(source, source_path_, target, temporary_path);
     });
+    if (status && origin) status = set_origin(target, temporary_path, *origin);
     if (status && renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, target_path_.c_str(), RENAME_NOREPLACE) != 0) {
       status = make_system_error("cannot create " + target_path_.string());
     }

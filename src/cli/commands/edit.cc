@@ -7,7 +7,6 @@
 #include <cstring>
 #include <iostream>
 
-
 #include "base/process.h"
 #include "base/spawn.h"
 #include "cli/command.h"
@@ -25,10 +24,12 @@ bool is_path_argument(const std::string& argument) {
   const size_t position = argument.find(kPlaceholder);
   if (position == std::string::npos) return false;
   const size_t end = position + kPlaceholder.size();
-  const auto is_name_character = [](unsigned char letter) { return std::isalnum(letter) || std::strchr("-_.", letter); };
+  const auto is_name_character = [](unsigned char letter) {
+    return std::isalnum(letter) || std::strchr("-_.", letter);
+  };
   return (end == argument.size() || argument[end] == '/') &&
-         (position == 0 || (argument[position - 1] == '=' &&
-                            std::ranges::all_of(argument.substr(0, position - 1), is_name_character)));
+         (position == 0 ||
+          (argument[position - 1] == '=' && std::ranges::all_of(argument.substr(0, position - 1), is_name_character)));
 }
 
 // A script may use `{}` for itself, so it is changed only if no other argument takes the path. It would interpret most
@@ -106,8 +107,8 @@ class EditCommand : public Command {
     if (exit_status == 0) return edit->publish();
     edit.reset();
     std::cerr << kErrorPrefix
-              << replace_control_characters(std::format("the edit ended with status {}, so {} is unchanged",
-                                                        exit_status, path_.string()))
+              << replace_control_characters(
+                     std::format("the edit ended with status {}, so {} is unchanged", exit_status, path_.string()))
               << '\n';
     ::_exit(exit_status);
   }

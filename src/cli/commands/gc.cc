@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 #include <ranges>
 
@@ -6,6 +8,7 @@
 #include "cli/output.h"
 #include "maintenance/backup/backup_manager.h"
 #include "maintenance/collection/collection.h"
+#include "metadata/edit/edit_collection.h"
 #include "metadata/namespace/inode_paths.h"
 #include "metadata/records.h"
 
@@ -120,6 +123,10 @@ class GcCommand : public Command {
     const std::optional<metadata::RetentionPolicy> retention =
         keep_count_ ? metadata::RetentionPolicy{*keep_count_}
                     : TRY(metadata::resolve_retention(etcd, options.keep_revisions, contexts.make_context()));
+    // It needs space in etcd, which the rest of the collection may be about to free.
+    if (const Status status = metadata::collect_edits(etcd, get_wall_time(), contexts.make_context()); !status) {
+      spdlog::warn("the working copies of ended edits stay: {}", status.error().message);
+    }
     GcResult result;
     if (retention) result.keep_revisions = retention->keep_revisions;
     ProgressLine line;

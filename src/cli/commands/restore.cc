@@ -3,11 +3,14 @@
 #include <print>
 
 #include "base/file.h"
+#include "cli/edit_client.h"
 #include "cli/output.h"
 #include "cli/revision_argument.h"
 #include "cli/snapshot_argument.h"
 #include "cli/tree_copy.h"
 #include "fuse/control_client.h"
+#include "metadata/edit/edit_names.h"
+#include "vfs/control/control_names.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -48,14 +51,15 @@ class RestoreCommand : public Command {
  public:
   void define_arguments(Arguments& arguments) override {
     arguments.add_required("PATH", &path_, "A file, or a directory that may have been removed");
-    arguments.add_required(
-        "REVISION", &revision_,
-        std::format("Of a file: {}. Of a directory: a snapshot's name. Of either: a path in a snapshot",
-                    kRevisionArgumentHelp));
+    arguments.add_required("REVISION", &revision_,
+                           std::format("Of a file: {}. Of a directory: a snapshot's name, or head~1 to undo its last "
+                                       "edit. Of either: a path in a snapshot",
+                                       kRevisionArgumentHelp));
     arguments.add_optional("--delete", &deletes_extra_entries_, "Remove the entries that the snapshot does not have");
   }
 
   Status run(const std::stop_token& stop_token) override {
+    if (std::error_code error; revision_ == "head~1" && is_directory(path_, error)) return restore_previous_state();
     if (revision_.contains('/') || is_directory_argument(path_)) return restore_from_snapshot(stop_token);
     const etcd::Sequence sequence = TRY(resolve_revision_argument(path_, revision_));
     const etcd::Sequence new_sequence =
@@ -68,6 +72,20 @@ class RestoreCommand : public Command {
   }
 
  private:
+  // The restore is an edit itself, so a second one undoes it.
+  Status restore_previous_state() const {
+    const std::filesystem::path source = path_ / vfs::kControlDirectoryName / metadata::kPreviousName;
+    if (std::error_code error; !exists(source, error)) {
+      return make_error(ErrorCode::kNotFound, "{} has no state from before an edit, or belongs to another user",
+                        path_.string());
+    }
+    const auto edit = TRY(EditClient::create(path_, /*replaces_head=*/false));
+    TRY(edit->start_from(source));
+    TRY(edit->publish());
+    std::println("restored the state of {} before its last edit", replace_control_characters(path_.string()));
+    return {};
+  }
+
   Status restore_from_snapshot(const std::stop_token& stop_token) const {
     const SnapshotDirectory directory(path_);
     const std::filesystem::path source_argument = TRY(directory.resolve_snapshot_argument(revision_));

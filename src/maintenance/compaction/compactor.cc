@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "metadata/edit/edit_names.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -104,7 +105,9 @@ void Compactor::run_file_task(metadata::InodeId id, FileHints hints) {
 Result<CompactionOutcome> Compactor::compact_file(metadata::InodeId id, FileHints& hints) {
   const auto stored = metadata::read_inode(services_.etcd, id, 0, services_.contexts.make_context());
   if (has_error_code(stored, ErrorCode::kNotFound)) return CompactionOutcome::kCompact;
-  const metadata::Head head = TRY(stored).inode.head;
+  // A merge would have to read the data that compaction has moved.
+  if (metadata::is_working_copy(TRY(stored).inode)) return CompactionOutcome::kCompact;
+  const metadata::Head head = stored->inode.head;
   hints.examined_head = head.revision;
   const CompactionOutcome head_outcome = TRY(head_compactor_.compact_head(id, head, hints.last_branch_sequence));
   return std::max(head_outcome, TRY(compact_history(services_, id, hints.duplicate_ratios)));

@@ -7,6 +7,7 @@
 #include "base/context_factory.h"
 #include "base/thread_pool.h"
 #include "etcd/compaction_retry.h"
+#include "metadata/edit/edit_names.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 
@@ -56,6 +57,12 @@ class PathReader {
     return parents_[id];
   }
 
+  // False if the directory has been removed, or belongs to an edit, as one does that an edit has replaced.
+  Result<bool> has_path(InodeId id) {
+    while (id != kRootInodeId && id != 0) id = TRY(find_parent(id));
+    return id != 0;
+  }
+
   Result<std::vector<PathComponent>> read_path(InodeId id) {
     std::vector<PathComponent> path;
     while (id != kRootInodeId) {
@@ -87,7 +94,7 @@ class PathReader {
   etcd::KeyValueStore& etcd_;
   const CallContext& context_;
   etcd::Sequence sequence_ = 0;
-  std::map<InodeId, InodeId> parents_;
+  std::map<InodeId, InodeId> parents_{{kEditRootId, 0}};
   std::map<InodeId, std::string> names_;
 };
 
@@ -96,7 +103,7 @@ Result<std::optional<LocatedSnapshot>> locate_snapshot(PathReader& reader, const
   const std::vector<PathComponent>& original_path = root.origin.value().path;
   auto first_removed = original_path.end();
   while (first_removed != original_path.begin()) {
-    if (TRY(reader.find_parent(std::prev(first_removed)->id)) != 0) break;
+    if (TRY(reader.has_path(std::prev(first_removed)->id))) break;
     --first_removed;
   }
   std::vector<PathComponent> path;

@@ -40,8 +40,10 @@ class EditCollector {
       if (!TRY(end_edit(etcd_, edit, {has_no_pin}, contexts_.make_context()))) return {};
     }
     edit = TRY(read_edit(etcd_, edit.id, contexts_.make_context()));  // It may have been published since the scan.
-    if (TRY(retains_previous_state(edit))) return remove_entries(edit.id, make_result_name(edit.id, edit.result_id).name);
-    if (const Status status = remove_tree(edit.get_entry_name(), edit.id); !has_error_code(status, ErrorCode::kNotFound)) {
+    if (TRY(retains_previous_state(edit)))
+      return remove_entries(edit.id, make_result_name(edit.id, edit.result_id).name);
+    if (const Status status = remove_tree(edit.get_entry_name(), edit.id);
+        !has_error_code(status, ErrorCode::kNotFound)) {
       TRY(status);
     }
     const etcd::Transaction deletion{{etcd::require_absent(keys::format_attributes(edit.id))},

@@ -5,8 +5,8 @@
 namespace sparsefs::metadata {
 
 // Removes the working copies of the edits that have ended or that no host holds, and each previous state of a directory
-// that is gone or was replaced again. Safe to interrupt, and to run concurrently with itself. Each request has the whole
-// timeout of `context`.
+// that is gone or was replaced again. Safe to interrupt, and to run concurrently with itself. Each request has the
+// whole timeout of `context`.
 Status collect_edits(etcd::KeyValueStore& etcd, Timestamp now, const CallContext& context);
 
 // Whether directory `id` is a previous state, or is in one. A removed directory is kNotFound.

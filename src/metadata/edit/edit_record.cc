@@ -43,8 +43,8 @@ etcd::Put make_edit_put(const Edit& edit) {
 }
 
 // `update` returns false to leave the record as it is.
-Result<Edit> update_edit(etcd::KeyValueStore& etcd, InodeId id, const std::function<bool(Edit&, etcd::Sequence)>& update,
-                         const CallContext& context) {
+Result<Edit> update_edit(etcd::KeyValueStore& etcd, InodeId id,
+                         const std::function<bool(Edit&, etcd::Sequence)>& update, const CallContext& context) {
   Edit edit;
   const auto update_record = [&](const std::optional<etcd::KeyValue>& key) -> Result<std::optional<std::string>> {
     if (!key) return make_ended_error(id);
@@ -86,8 +86,14 @@ Result<Edit> create_edit(etcd::KeyValueStore& etcd, Edit edit, const Policy& pol
   edit.id = generate_inode_id() / kEditIdAlignment * kEditIdAlignment;
   const Timestamp now = edit.time = get_wall_time();
   const auto make_inode = [&](InodeId id, uint32_t mode, uint32_t uid, InodeId parent) {
-    return Inode{
-        .id = id, .mode = mode, .uid = uid, .link_count = 1, .atime = now, .mtime = now, .ctime = now, .parent = parent};
+    return Inode{.id = id,
+                 .mode = mode,
+                 .uid = uid,
+                 .link_count = 1,
+                 .atime = now,
+                 .mtime = now,
+                 .ctime = now,
+                 .parent = parent};
   };
   // The user must not replace the lease or the base, so root owns the directory.
   Inode directory = make_inode(edit.id, S_IFDIR | 0711, 0, kEditRootId);
@@ -129,9 +135,10 @@ Result<Edit> set_edit_result(etcd::KeyValueStore& etcd, InodeId id, InodeId resu
 
 Result<bool> end_edit(etcd::KeyValueStore& etcd, const Edit& edit, std::vector<etcd::Compare> conditions,
                       const CallContext& context) {
-  const etcd::Transaction transaction{std::move(conditions),
-                                      {etcd::make_prefix_delete(keys::format_prefix(keys::kInodes, edit.get_lease_id())),
-                                       etcd::Delete{keys::format_entry({edit.id, kLeaseName})}}};
+  const etcd::Transaction transaction{
+      std::move(conditions),
+      {etcd::make_prefix_delete(keys::format_prefix(keys::kInodes, edit.get_lease_id())),
+       etcd::Delete{keys::format_entry({edit.id, kLeaseName})}}};
   return TRY(etcd.execute(transaction, context)).succeeded;
 }
 

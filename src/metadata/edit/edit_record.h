@@ -55,8 +55,8 @@ Status check_edit_is_live(etcd::KeyValueStore& etcd, const Edit& edit, const Cal
 
 // The sets of strings that an edit stores beside its record.
 enum class EditSet {
-  kClones,        // The inode ID of each clone of a merge.
-  kSyncedParts,   // "PART_INDEX/SESSION" for each host that has committed all its writes to a part.
+  kClones,       // The inode ID of each clone of a merge.
+  kSyncedParts,  // "PART_INDEX/SESSION" for each host that has committed all its writes to a part.
 };
 Status add_edit_members(etcd::KeyValueStore& etcd, const Edit& edit, EditSet set, std::span<const std::string> members,
                         const CallContext& context);

@@ -68,7 +68,8 @@ struct GroupWriter {
     const std::string& history_key = request.tree.entries[created.index].history_key;
     EntryHints hints;
     NamespaceTransaction transaction(etcd, hints, context);
-    if (S_ISREG(created.inode.mode) && !request.predecessor_ids.empty() && request.predecessor_ids[created.index] != 0) {
+    if (S_ISREG(created.inode.mode) && !request.predecessor_ids.empty() &&
+        request.predecessor_ids[created.index] != 0) {
       const Result<Inode> predecessor = transaction.get_inode(request.predecessor_ids[created.index]);
       if (!has_error_code(predecessor, ErrorCode::kNotFound)) {
         TRY(transaction.copy_history(TRY(predecessor).id, created.inode.id, predecessor->get_permissions()));
@@ -88,7 +89,8 @@ struct GroupWriter {
       entry.head.revision = TRY(decode_commit(*stored)).entry.head.revision;
       update.conditions.push_back(etcd::require_mod_revision(history_key, stored->mod_revision));
     }
-    add_creation_writes(created.name, created.inode, update.writes, &entry);
+    const bool has_commit = entry.head.revision.size > 0 || !history_key.empty();
+    add_creation_writes(created.name, created.inode, update.writes, has_commit ? &entry : nullptr);
     return update;
   }
 
@@ -153,7 +155,8 @@ Status TreeCloner::clone_trees(std::span<const CloneRequest> requests, const std
   const GroupWriter writer{directory_tree_.get_etcd(), applier_, lease_key, commit, contexts};
   for (const auto group : std::span(plan.directories) | std::views::chunk(kGroupSize)) TRY(writer.create_inodes(group));
   const auto groups = std::span(plan.others) | std::views::chunk(kGroupSize);
-  TRY(pool_.run_parallel(groups.size(), kConcurrency, [&](size_t index) { return writer.create_inodes(groups[index]); }));
+  TRY(pool_.run_parallel(groups.size(), kConcurrency,
+                         [&](size_t index) { return writer.create_inodes(groups[index]); }));
   for (const NewLink& link : plan.links) {
     TRY(directory_tree_.link(link.id, link.name, contexts.make_context(), link.first_name));
   }

@@ -32,8 +32,9 @@ Result<TreeState> scan_tree(etcd::KeyValueStore& etcd, InodeId id, const CallCon
 
   const auto add_entry = [&](size_t parent_index, const std::string& name, InodeId entry_id) -> Status {
     StoredInode stored = TRY(decode_inode(entry_id, inode_keys[entry_id], 0));
-    tree.entries.push_back({parent_index, name, std::move(stored.inode),
-                            stored.head_commit_id.empty() ? "" : keys::format_history_entry(entry_id, stored.head_commit_id)});
+    tree.entries.push_back(
+        {parent_index, name, std::move(stored.inode),
+         stored.head_commit_id.empty() ? "" : keys::format_history_entry(entry_id, stored.head_commit_id)});
     return {};
   };
   TRY(add_entry(0, "", id));

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/context_factory.h"
+#include "metadata/edit/edit_names.h"
 #include "metadata/keys.h"
 #include "metadata/namespace/link_parents.h"
 #include "metadata/namespace/namespace_transaction.h"
@@ -129,6 +130,7 @@ Policy compute_inherited_policy(const Inode& inode, const Policy& parent_policy)
 bool inherit_policy(NamespaceTransaction& transaction, Inode& inode, const Policy& parent_policy) {
   const Policy policy = compute_inherited_policy(inode, parent_policy);
   if (std::exchange(inode.policy, policy) == policy) return false;
+  if (S_ISREG(inode.mode)) inode.extended_attributes.erase(kWorkingCopyAttribute);  // It has left its edit.
   if (S_ISDIR(inode.mode)) transaction.add_write(etcd::Put{keys::format_policy_update(inode.id)});
   return true;
 }

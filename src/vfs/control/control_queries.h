@@ -2,6 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "vfs/control/edit_queries.h"
 #include "vfs/control/snapshot_queries.h"
 #include "vfs/control/write_token_table.h"
 #include "vfs/flush/file_committer.h"
@@ -11,11 +12,12 @@ namespace sparsefs::vfs {
 // Answers the queries of the command-line tools, which fuse/control_client.h lists. Thread-safe.
 class ControlQueries {
  public:
-  ControlQueries(const Environment& environment, InodeTable& inodes, FileCommitter& committer, SnapshotView& snapshots);
+  ControlQueries(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, FileCommitter& committer,
+                 SnapshotView& snapshots, AuthorResolver& authors);
 
-  // Runs the JSON query `text` on the file or directory of `handle`. Returns {"result": ...} or {"error": "..."}.
-  // A query that changes a policy or a snapshot needs a "write_token" from get_write_tokens(). Without one, the reply
-  // also has "needs_write_token".
+  // Runs the JSON query `text` on the file or directory of `handle`. Returns {"result": ...}, or {"error": "...",
+  // "code": "..."}. A query that changes a policy, a snapshot or a file needs a "write_token" from get_write_tokens().
+  // Without one, the reply also has "needs_write_token".
   std::string answer_query(Handle& handle, std::string_view text, const Caller& caller);
   WriteTokenTable& get_write_tokens() { return write_tokens_; }
 
@@ -45,6 +47,7 @@ class ControlQueries {
   InodeTable& inodes_;
   FileCommitter& committer_;
   SnapshotQueries snapshot_queries_;
+  EditQueries edit_queries_;
   WriteTokenTable write_tokens_;
 };
 

@@ -58,7 +58,8 @@ Result<json> create_edit(EditCall& call, const Inode& directory, const Query& qu
                       kControlDirectoryName);
   }
   TRY(metadata::validate_name(query.names.front()));
-  call.edit = {.target = {directory.id, query.names.front()}, .uid = call.caller.uid, .replaces_head = query.replaces_head};
+  call.edit = {
+      .target = {directory.id, query.names.front()}, .uid = call.caller.uid, .replaces_head = query.replaces_head};
   const Inode parent = TRY(call.check_target(TRY(call.find_inode(call.edit.target))));
   const InodeId id = TRY(metadata::create_edit(call.etcd, call.edit, parent.policy, call.make_context())).id;
   return json{{"edit", id}, {"path", std::format("{}/{}", kControlDirectoryName, metadata::format_edit_name(id))}};
@@ -110,13 +111,15 @@ Result<json> EditQueries::run_query(KernelInodeKind kind, const Inode& inode, st
   EditCall call{services_, caller,
                 query.action == "end" ? ContextFactory(contexts.make_context().with_timeout(kEndTimeout)) : contexts};
   if (query.action == "create") return create_edit(call, inode, query);
-  if (query.action == "set_origin") return set_origin(call, inode, query.origin).transform([] { return json::object(); });
+  if (query.action == "set_origin")
+    return set_origin(call, inode, query.origin).transform([] { return json::object(); });
 
   AuthorResolver::Lookup author_lookup = authors_.start_lookup(caller);
   call.edit = TRY(metadata::read_edit(call.etcd, query.edit_id, call.make_context()));
   call.author = *AuthorResolver::finish_lookup(std::move(author_lookup));
   if (caller.uid != call.edit.uid) {
-    return make_error(ErrorCode::kPermissionDenied, "the edit belongs to uid {}, not to uid {}", call.edit.uid, caller.uid);
+    return make_error(ErrorCode::kPermissionDenied, "the edit belongs to uid {}, not to uid {}", call.edit.uid,
+                      caller.uid);
   }
   if (query.action == "start_from") {
     const metadata::TreeState source = TRY(read_source(call, kind, inode, snapshots_));

@@ -17,7 +17,8 @@ class EditQueries {
       : services_{environment, inodes, name_locks, committer}, snapshots_(snapshots), authors_(authors) {}
 
   // `kind` and `inode` are those of the queried handle.
-  Result<nlohmann::json> run_query(KernelInodeKind kind, const Inode& inode, std::string_view text, const Caller& caller);
+  Result<nlohmann::json> run_query(KernelInodeKind kind, const Inode& inode, std::string_view text,
+                                   const Caller& caller);
 
   // Whether the client must show that it may write to the mount of the queried handle. Every edit begins with such an
   // action.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include "metadata/edit/edit_record.h"
 #include "metadata/edit/tree_cloner.h"
 #include "vfs/environment.h"

@@ -34,7 +34,8 @@ Status check_parent_is_current(const EditCall& call) {
 Result<bool> is_published(const EditCall& call) {
   const metadata::Edit& edit = call.edit;
   if (edit.result_id == 0) return has_committed_parts(call, TRY(call.find_inode(edit.target)).value_or(Inode()).id);
-  return TRY(call.find_inode(metadata::make_result_name(edit.id, edit.result_id))).value_or(Inode()).id != edit.result_id;
+  return TRY(call.find_inode(metadata::make_result_name(edit.id, edit.result_id))).value_or(Inode()).id !=
+         edit.result_id;
 }
 
 // Returns the working copy of each part, or the clones, once their heads have all their writes.
@@ -45,16 +46,20 @@ Result<std::vector<Part>> settle_parts(const EditCall& call) {
     const Inode inode = TRY(call.find_inode({edit.get_part_id(index), edit.target.name})).value_or(Inode());
     parts[index] = {inode.id, std::format("part {}", index), index, S_ISDIR(inode.mode)};
     // A rank with no data need not create its part of a new file.
-    if (inode.id == 0 ? edit.base.inode_id == 0 : S_ISREG(inode.mode) || (S_ISDIR(inode.mode) && parts.size() == 1)) return {};
-    return make_error(ErrorCode::kInvalidArgument, "the working copy of part {} was removed, or has another file type", index);
+    if (inode.id == 0 ? edit.base.inode_id == 0 : S_ISREG(inode.mode) || (S_ISDIR(inode.mode) && parts.size() == 1))
+      return {};
+    return make_error(ErrorCode::kInvalidArgument, "the working copy of part {} was removed, or has another file type",
+                      index);
   }));
   std::erase_if(parts, [](const Part& part) { return part.inode_id == 0; });
   if (edit.part_count == 0) {
-    for (const std::string& member : TRY(list_edit_members(call.etcd, edit, metadata::EditSet::kClones, call.make_context()))) {
+    for (const std::string& member :
+         TRY(list_edit_members(call.etcd, edit, metadata::EditSet::kClones, call.make_context()))) {
       parts.push_back({TRY(keys::parse_number(member, "")), quote_name(member.substr(keys::kNumberLength))});
     }
   }
-  if (parts.empty()) return make_error(ErrorCode::kNotFound, "the edit has not created {}", quote_name(edit.target.name));
+  if (parts.empty())
+    return make_error(ErrorCode::kNotFound, "the edit has not created {}", quote_name(edit.target.name));
   std::vector<EditedFile> files;
   for (const Part& part : parts) files.push_back({part.inode_id, part.index});
   if (parts.front().is_directory) files = TRY(list_part_files(call, 0));
@@ -71,11 +76,14 @@ Result<InodeId> create_result(const EditCall& call, std::span<const Part> parts,
   TRY(call.check_source(request.tree));
   remove_working_attributes(request.tree);
   Inode& top = request.tree.entries.front().inode;
-  if (parts.size() > 1) top.head = {};
+  if (parts.size() > 1) {
+    top.head = {};
+    request.tree.entries.front().history_key.clear();
+  }
   if (target) {
     top.extended_attributes[metadata::kPreviousAttribute] = std::format("{:016x}", call.edit.id);
-    request.predecessor_ids =
-        metadata::match_entries(request.tree, TRY(metadata::read_tree_state(call.etcd, target->id, call.make_context())));
+    request.predecessor_ids = metadata::match_entries(
+        request.tree, TRY(metadata::read_tree_state(call.etcd, target->id, call.make_context())));
   }
   TRY(call.clone_trees({&request, 1}));
   if (parts.size() > 1) TRY(commit_parts(call, parts, request.name, id));
@@ -92,7 +100,8 @@ Result<std::vector<etcd::Compare>> require_unchanged_tree(const EditCall& call, 
   std::vector<etcd::Compare> conditions;
   for (const metadata::TreeEntry& entry : tree.entries | std::views::take(kMaxComparedInodeCount)) {
     const std::string prefix = keys::format_prefix(keys::kInodes, entry.inode.id);
-    conditions.emplace_back(etcd::require_unchanged_since(prefix, tree.sequence)).range_end = etcd::get_prefix_end(prefix);
+    conditions.emplace_back(etcd::require_unchanged_since(prefix, tree.sequence)).range_end =
+        etcd::get_prefix_end(prefix);
   }
   return conditions;
 }
@@ -112,9 +121,10 @@ Status rename_result(const EditCall& call, const std::optional<Inode>& target) {
     return conditions;
   };
   const auto change = TRY(call.mount.name_locks.begin_change({edit.target}, context));
-  const auto result = call.directory_tree.rename(metadata::make_result_name(edit.id, edit.result_id), edit.target,
-                                                 target ? metadata::RenameMode::kExchange : metadata::RenameMode::kNoReplace,
-                                                 context, nullptr, {.make_fence = make_fence});
+  const auto result =
+      call.directory_tree.rename(metadata::make_result_name(edit.id, edit.result_id), edit.target,
+                                 target ? metadata::RenameMode::kExchange : metadata::RenameMode::kNoReplace, context,
+                                 nullptr, {.make_fence = make_fence});
   call.mount.inodes.get_names().record_name_change(edit.target);
   if (!has_error_code(result, ErrorCode::kStale) && !has_error_code(result, ErrorCode::kExists) &&
       !has_error_code(result, ErrorCode::kNotFound)) {

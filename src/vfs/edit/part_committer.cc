@@ -32,18 +32,19 @@ class PartCommitter {
     const bool is_base = origin == metadata::Origin{id, head_.inode.head.sequence};
     if (is_target && !is_base && !edit_.replaces_head) return make_moved_error();
 
-    metadata::CommitRequest request{.commit_id = metadata::format_edit_name(edit_.id),
-                                    .base_pin = head_.pin,
-                                    .mtime = get_wall_time(),
-                                    .lock_key = edit_.get_lease_key(),
-                                    .kind = metadata::CommitKind::kSync,
-                                    .conflict = edit_.replaces_head ? metadata::ConflictPolicy::kReplace
-                                                                    : metadata::ConflictPolicy::kRefuse,
-                                    .author = call_.author,
-                                    .guarded_name = name_};
+    metadata::CommitRequest request{
+        .commit_id = metadata::format_edit_name(edit_.id),
+        .base_pin = head_.pin,
+        .mtime = get_wall_time(),
+        .lock_key = edit_.get_lease_key(),
+        .kind = metadata::CommitKind::kSync,
+        .conflict = edit_.replaces_head ? metadata::ConflictPolicy::kReplace : metadata::ConflictPolicy::kRefuse,
+        .author = call_.author,
+        .guarded_name = name_};
     TRY(merge_parts(origin, is_base, request));
     if (call_.caller.uid != 0 && metadata::get_cleared_set_id_bits(head_.inode.mode) != 0 && is_target) {
-      head_.inode.mode = TRY(call_.directory_tree.set_attributes(id, {.clears_set_id_bits = true}, call_.make_context())).mode;
+      head_.inode.mode =
+          TRY(call_.directory_tree.set_attributes(id, {.clears_set_id_bits = true}, call_.make_context())).mode;
     }
     const metadata::CommitResult result = TRY(send_commit(request));
     head_.inode.head = {.revision = request.revision, .sequence = result.sequence, .is_synced = true};
@@ -91,7 +92,8 @@ class PartCommitter {
     if (edit_.part_count > 0) {
       const auto base = session_.pin_head(edit_.get_base_copy_id(), {}, call_.make_context());
       // The parts of a new file, and a copy of another source, have no such file.
-      return has_error_code(base, ErrorCode::kStale) && (origin.inode_id == 0 || parts_.size() == 1) ? PinnedInode() : base;
+      return has_error_code(base, ErrorCode::kStale) && (origin.inode_id == 0 || parts_.size() == 1) ? PinnedInode()
+                                                                                                     : base;
     }
     auto base = session_.pin_history(head_.inode.id, origin.sequence, call_.make_context());
     if (!has_error_code(base, ErrorCode::kNotFound)) return base;
@@ -117,14 +119,16 @@ class PartCommitter {
     if (base.pin) request.source_pins.push_back(base.pin);
     const overlay::Overlay& overlay = call_.services.overlay;
     const auto read_extents = [&](std::span<const format::Extent> extents, uint64_t offset, MutableByteSpan output) {
-      return overlay.get_services().reader.open_file(head_.inode.id)->read({}, extents, offset, output, call_.make_context());
+      return overlay.get_services()
+          .reader.open_file(head_.inode.id)
+          ->read({}, extents, offset, output, call_.make_context());
     };
-    const format::MergedChanges changes = TRY(format::merge_revisions(call_.services.trees, base_revision, parts,
-                                                                      read_extents, call_.mount.pool, call_.make_context()));
+    const format::MergedChanges changes = TRY(format::merge_revisions(
+        call_.services.trees, base_revision, parts, read_extents, call_.mount.pool, call_.make_context()));
     const CallContext limit = call_.contexts.make_pass_context();
-    const overlay::PinnedTree tree =
-        TRY(overlay::TreeComposer(overlay.get_options(), overlay.get_services(), std::make_shared<overlay::LazyUploadPin>(), limit)
-                .apply_edits({start}, changes.edits, changes.size));
+    const overlay::PinnedTree tree = TRY(overlay::TreeComposer(overlay.get_options(), overlay.get_services(),
+                                                               std::make_shared<overlay::LazyUploadPin>(), limit)
+                                             .apply_edits({start}, changes.edits, changes.size));
     request.revision = tree.revision;
     request.upload_pins = tree.pins.list_upload_pins();
     return {};
@@ -136,7 +140,8 @@ class PartCommitter {
       TRY(metadata::check_edit_is_live(call_.etcd, edit_, call_.make_context()));
       return make_moved_error();
     }
-    if (!has_error_code(result, ErrorCode::kUnavailable) && !has_error_code(result, ErrorCode::kCancelled)) return result;
+    if (!has_error_code(result, ErrorCode::kUnavailable) && !has_error_code(result, ErrorCode::kCancelled))
+      return result;
     const auto applied = session_.cancel_commit(request, {make_deadline(kCancellationTimeout), Priority::kCommit});
     return applied && *applied ? **applied : result;
   }
@@ -146,7 +151,8 @@ class PartCommitter {
   void show_commit() const {
     const KernelInodePointer node = call_.mount.inodes.record_publication(head_.inode);
     if (!node) return;
-    if (call_.mount.committer.list_writable_nodes(head_.inode.id).empty()) call_.mount.inodes.supersede_read_node(*node);
+    if (call_.mount.committer.list_writable_nodes(head_.inode.id).empty())
+      call_.mount.inodes.supersede_read_node(*node);
     call_.services.kernel_cache.invalidate_attributes(*node);
   }
 

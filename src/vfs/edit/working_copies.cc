@@ -50,7 +50,8 @@ Status check_no_unpublished_save(const EditCall& call, const TreeState& tree) {
   }
   if (ids.empty()) return {};
   for (const auto& write : TRY(metadata::list_unsynced_writes(call.etcd, ids, call.make_context()))) {
-    const auto entry = std::ranges::find(tree.entries, write.inode_id, [](const auto& other) { return other.inode.id; });
+    const auto entry =
+        std::ranges::find(tree.entries, write.inode_id, [](const auto& other) { return other.inode.id; });
     if (write.cause != metadata::UnsyncedCause::kPolicy || write.base_sequence != entry->inode.head.sequence) continue;
     return make_error(ErrorCode::kIo, "the first save of {} is not published: sync it on host {}, or remove it",
                       tree.format_path(entry - tree.entries.begin()), metadata::quote_name(write.host_name));
@@ -89,6 +90,13 @@ Result<TreeState> read_snapshot_tree(const EditCall& call, const Inode& top, Sna
   }
   TRY(call.check_source(tree));
   return tree;
+}
+
+Result<TreeState> read_handle_tree(const EditCall& call, KernelInodeKind kind, const Inode& inode, SnapshotView& snapshots) {
+  if (kind == KernelInodeKind::kInode) return read_live_tree(call, inode.id);
+  if (kind == KernelInodeKind::kRevisionFile) return read_revision(call, inode);
+  if (kind == KernelInodeKind::kSnapshotEntry) return read_snapshot_tree(call, inode, snapshots);
+  return make_error(ErrorCode::kInvalidArgument, "a directory of .sparsefs cannot be cloned");
 }
 
 // A new inode gets the group that it would get beside the target.
@@ -139,7 +147,8 @@ Status create_working_copies(const EditCall& call, const std::optional<TreeState
     top.parent_index = 0;
     top.name = edit.target.name;
     if (S_ISREG(top.inode.mode)) give_to_caller(top.inode, call.caller);
-    if (S_ISREG(top.inode.mode) && top.inode.id == edit.base.inode_id && top.inode.head.sequence == edit.base.sequence) {
+    if (S_ISREG(top.inode.mode) && top.inode.id == edit.base.inode_id &&
+        top.inode.head.sequence == edit.base.sequence) {
       requests.push_back({{{top}}, {edit.id, "base"}, {}, edit.get_base_copy_id()});
       requests.back().tree.entries.front().inode.mode = S_IFREG;
       requests.back().tree.entries.front().inode.uid = 0;
@@ -153,15 +162,12 @@ Status create_working_copies(const EditCall& call, const std::optional<TreeState
 }
 
 Result<TreeState> read_source(const EditCall& call, KernelInodeKind kind, const Inode& inode, SnapshotView& snapshots) {
-  Result<TreeState> source = make_error(ErrorCode::kInvalidArgument, "a directory of .sparsefs cannot be cloned");
-  if (kind == KernelInodeKind::kInode) source = read_live_tree(call, inode.id);
-  if (kind == KernelInodeKind::kRevisionFile) source = read_revision(call, inode);
-  if (kind == KernelInodeKind::kSnapshotEntry) source = read_snapshot_tree(call, inode, snapshots);
-  TreeState tree = TRY(std::move(source));
+  TreeState tree = TRY(read_handle_tree(call, kind, inode, snapshots));
   // The owner of a directory may bring back an earlier state of it with the owners of that state.
   const std::optional<Inode> target = TRY(call.find_inode(call.edit.target));
-  const auto previous_name = target.and_then(
-      [&](const Inode& directory) { return metadata::resolve_edit_name(directory, metadata::kPreviousName, call.caller.uid); });
+  const auto previous_name = target.and_then([&](const Inode& directory) {
+    return metadata::resolve_edit_name(directory, metadata::kPreviousName, call.caller.uid);
+  });
   const bool is_previous_state = previous_name && TRY(call.find_inode(*previous_name)).value_or(Inode()).id == inode.id;
   for (TreeEntry& entry : tree.entries) {
     if (!is_previous_state) give_to_caller(entry.inode, call.caller);
@@ -180,7 +186,8 @@ void remove_working_attributes(TreeState& tree) {
     if (!marker || !S_ISDIR(inode.mode)) continue;
     const auto values = nlohmann::json::parse(marker.mapped(), nullptr, false);
     if (values.is_object()) {
-      inode.own_policy = metadata::assign_policy_values({}, values.get<metadata::PolicyValues>()).value_or(metadata::Policy());
+      inode.own_policy =
+          metadata::assign_policy_values({}, values.get<metadata::PolicyValues>()).value_or(metadata::Policy());
     }
   }
 }

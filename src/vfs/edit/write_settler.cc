@@ -6,6 +6,7 @@
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
 #include "metadata/namespace/subtree_files.h"
+#include "metadata/session/pin_registry.h"
 #include "net/retry.h"
 #include "vfs/flush/file_committer.h"
 
@@ -106,7 +107,8 @@ class CloseWaiter {
     for (const etcd::KeyValue& reader : readers) {
       if (own_session_id_.empty()) {
         own_session_id_ = TRY(read_session_id(call_));
-        synced_parts_ = TRY(metadata::list_edit_members(call_.etcd, call_.edit, metadata::EditSet::kSyncedParts, context));
+        synced_parts_ =
+            TRY(metadata::list_edit_members(call_.etcd, call_.edit, metadata::EditSet::kSyncedParts, context));
       }
       const std::string pin_id = reader.key.substr(keys::format_reader(file.id, "").size());
       const std::string session_id = pin_id.substr(0, pin_id.rfind('/'));
@@ -132,7 +134,8 @@ class CloseWaiter {
 Status check_remote_discards(const EditCall& call, std::span<const EditedFile> files) {
   for (const auto& write : TRY(metadata::list_unsynced_writes(call.etcd, list_ids(files), call.make_context()))) {
     const bool is_loss = write.cause == UnsyncedCause::kPolicy || write.cause == UnsyncedCause::kFailedClose;
-    if (is_loss && TRY(call.directory_tree.get_inode(write.inode_id, call.make_context())).head.sequence == write.base_sequence) {
+    if (is_loss &&
+        TRY(call.directory_tree.get_inode(write.inode_id, call.make_context())).head.sequence == write.base_sequence) {
       return make_loss_error(write.inode_id, write.host_name);
     }
   }

@@ -17,8 +17,8 @@ Result<std::vector<EditedFile>> list_part_files(const EditCall& call, uint64_t p
 // publication then does not wait until this host closes those files.
 Status sync_part(const EditCall& call, uint64_t part_index);
 
-// Does the same for `files`, and waits for the other hosts that have them open and have not called sync_part(). Fails if
-// one keeps a file open, or has discarded writes.
+// Does the same for `files`, and waits for the other hosts that have them open and have not called sync_part(). Fails
+// if one keeps a file open, or has discarded writes.
 Status settle_writes(const EditCall& call, std::span<const EditedFile> files);
 
 }  // namespace sparsefs::vfs

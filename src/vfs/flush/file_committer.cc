@@ -1,5 +1,6 @@
 #include "vfs/flush/file_committer.h"
 
+#include "metadata/edit/edit_names.h"
 #include "vfs/io_error.h"
 
 namespace sparsefs::vfs {
@@ -126,7 +127,9 @@ void FileCommitter::add_handle(const FileHandlePointer& handle) {
     handle->set_flush_controller(std::move(controller));
   }
   handle->get_flush_controller().add_handle(handle);
-  if (node->get_commit_policy() == metadata::CommitPolicy::kAlways) {
+  // A commit in the middle of a rewrite would drop the base, whose chunks need not be sent again.
+  if (node->get_commit_policy() == metadata::CommitPolicy::kAlways &&
+      !metadata::is_working_copy(shared_.inodes.get_inode(*node))) {
     periodic_commits_.add_file(handle->get_flush_controller().shared_from_this());
   }
 }

@@ -228,6 +228,12 @@ void InodeTable::supersede_closed_node(KernelInode& node, uint64_t open_count) {
   if (node.get_handles().get_open_count() == open_count) table_.index.supersede_node(node);
 }
 
+void InodeTable::supersede_read_node(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  const std::shared_ptr<overlay::OpenFile>& file = table_.access_state(node).open.file;
+  if (file && !file->get_state().is_dirty && !node.is_locked()) table_.index.supersede_node(node);
+}
+
 void InodeTable::record_fetch(KernelInode& node, const std::optional<Inode>& inode,
                               SteadyClock::time_point fetch_time) {
   MutexLock lock(table_.mutex);

@@ -68,6 +68,8 @@ class InodeTable {
   // For a node whose handles have no descriptor left. Does nothing if it is dirty or in use, or if its open count is
   // no longer `open_count`.
   void supersede_closed_node(KernelInode& node, uint64_t open_count) EXCLUDES(table_.mutex);
+  // Lets the next open of the file get its head beside the handles of `node`, unless it is dirty or locked.
+  void supersede_read_node(KernelInode& node) EXCLUDES(table_.mutex);
 
   // Attributes and commits.
   // `inode` is absent if it was removed.

@@ -144,7 +144,9 @@ Result<metadata::ExtendedAttributes> AttributeOperations::get_extended_attribute
   // The other virtual nodes copy the inode of a file or directory, but not all of its permissions.
   if (node.is_virtual() && node.get_kind() != KernelInodeKind::kSnapshotEntry) return metadata::ExtendedAttributes();
   if (!inodes_.has_cached_attributes(node, options_.cache_timeout / 2)) TRY(get_attributes(node, caller));
-  return inodes_.get_inode(node).extended_attributes;
+  metadata::ExtendedAttributes attributes = inodes_.get_inode(node).extended_attributes;
+  std::erase_if(attributes, [](const auto& entry) { return !entry.first.starts_with(metadata::kUserAttributePrefix); });
+  return attributes;
 }
 
 void AttributeOperations::refresh_open_node(KernelInode& node) {

@@ -1,5 +1,6 @@
 #include "vfs/names/name_resolver.h"
 
+#include "metadata/edit/edit_names.h"
 #include "vfs/flush/file_committer.h"
 
 namespace sparsefs::vfs {
@@ -44,8 +45,13 @@ NameResolver::NameResolver(const Environment& environment, InodeTable& inodes, N
 Result<InodeDescription> NameResolver::lookup_entry(KernelInodeId parent_id, std::string_view name,
                                                     const Caller& caller) {
   const KernelInodePointer parent = inodes_.get_node(parent_id);
-  if (parent->is_virtual() || name == kControlDirectoryName) return history_.lookup_entry(*parent, name, caller);
-  const Request request{TRY(make_entry_name(inodes_, parent_id, name)), caller.thread_id,
+  const std::optional<EntryName> edit_name =
+      parent->get_kind() == KernelInodeKind::kControlDirectory
+          ? metadata::resolve_edit_name(inodes_.get_inode(*parent), name, caller.uid)
+          : std::nullopt;
+  if (!edit_name && (parent->is_virtual() || name == kControlDirectoryName))
+    return history_.lookup_entry(*parent, name, caller);
+  const Request request{edit_name ? *edit_name : TRY(make_entry_name(inodes_, parent_id, name)), caller.thread_id,
                         processes_.classify_path_call(caller.thread_id),
                         contexts_.make_caller_context(caller.stop_token)};
   relocator_.prepare_lookup(caller.thread_id, request.context);

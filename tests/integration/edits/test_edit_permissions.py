@@ -1,0 +1,124 @@
+"""An edit lets a user do what that user could do in place, and nothing more."""
+
+import errno
+import os
+
+import pytest
+
+import sparsefs
+from harness.cluster import run_command
+from support.edits import read_tree, write_at, write_tree
+from support.file_model import expect_errno
+from support.users import FIRST_UID, SECOND_UID, SHARED_GID, UserProcess, create_owned_file, requires_root
+
+pytestmark = requires_root
+
+
+def edit_file(path, name=".", replace=False):
+    with sparsefs.edit(path, replace=replace) as copy:
+        (copy / name).write_bytes(b"new")
+
+
+def revoke_during_edit(path):
+    with sparsefs.edit(path) as copy:
+        copy.write_bytes(b"new")
+        os.seteuid(0)
+        path.chmod(0o644)
+        os.seteuid(FIRST_UID)
+
+
+def send_action(lease_path, action):
+    directory = lease_path.parent
+    with sparsefs._protocol.open_handle(directory.parents[1]) as descriptor:
+        request = {"command": "edit", "action": action, "edit": int(directory.name.removeprefix("edit-"), 16)}
+        sparsefs._protocol.send_query(descriptor, request, directory)
+
+
+@pytest.fixture
+def user(testbed):
+    return UserProcess(testbed, FIRST_UID)
+
+
+@pytest.mark.parametrize(("mode", "error_number"), [(0o660, 0), (0o640, errno.EACCES), (0o620, errno.EACCES)])
+def test_file_needs_read_and_write_permission_and_keeps_its_owner(testbed, user, mode, error_number):
+    path = testbed.local / "model"
+    create_owned_file(path, b"old", mode, SECOND_UID, SHARED_GID)
+    assert user.get_errno(edit_file, path) == error_number
+    testbed.assert_head(b"old" if error_number else b"new")
+    assert (path.stat().st_uid, path.stat().st_mode & 0o7777) == (SECOND_UID, mode)
+
+
+def test_permission_is_checked_again_at_the_publication(testbed, user):
+    create_owned_file(testbed.local / "model", b"old", 0o666, SECOND_UID)
+    assert user.get_errno(revoke_during_edit, testbed.local / "model") == errno.EACCES
+    testbed.assert_history(b"old")
+
+
+def test_edit_clears_the_set_user_id_bit(testbed, user):
+    create_owned_file(testbed.local / "model", b"old", 0o4777, SECOND_UID)
+    user.call(edit_file, testbed.local / "model")
+    assert (testbed.cold / "model").stat().st_mode & 0o7777 == 0o777
+
+
+def test_new_path_needs_a_writable_parent_and_gets_its_group(testbed, user):
+    assert user.get_errno(edit_file, testbed.local / "model") == errno.EACCES
+    os.chown(testbed.local.directory, 0, SHARED_GID)
+    testbed.local.directory.chmod(0o2775)
+    user.call(edit_file, testbed.local / "model")
+    attributes = (testbed.cold / "model").stat()
+    assert (attributes.st_uid, attributes.st_gid) == (FIRST_UID, SHARED_GID)
+
+
+def test_directory_needs_the_permissions_of_a_rename_and_of_each_write(testbed, user):
+    tree = testbed.local / "tree"
+    write_tree(tree, {"shared": b"old", "protected": b"old"})
+    for path, mode in [(tree, 0o777), (tree / "shared", 0o666), (tree / "protected", 0o600)]:
+        path.chmod(mode)
+    for parent_mode in [0o755, 0o1777, 0o777]:  # Not writable; sticky; with an unreadable file.
+        testbed.local.directory.chmod(parent_mode)
+        assert user.get_errno(edit_file, tree, "shared", True) == errno.EACCES
+        (tree / "protected").chmod(0o600 if parent_mode == 0o1777 else 0o644)
+    assert user.get_errno(edit_file, tree, "protected") == errno.EACCES
+    user.call(edit_file, tree, "shared")
+    assert read_tree(testbed.cold / "tree") == {"shared": b"new", "protected": b"old"}
+    assert {path.stat().st_uid for path in [tree, *tree.iterdir()]} == {0}
+    assert user.get_errno(os.listdir, tree / ".sparsefs/previous") == errno.ENOENT
+
+
+def test_merge_and_clone_need_permission_on_every_source(testbed, user):
+    testbed.local.directory.chmod(0o777)
+    path, clone = testbed.local / "model", testbed.local / "private/clone"
+    create_owned_file(path, b"public", 0o666, SECOND_UID)
+    clone.parent.mkdir()
+    sparsefs.clone(path, clone)
+    write_at(clone, 0, b"secret")
+    for directory_mode, file_mode in [(0o755, 0o600), (0o744, 0o644), (0o700, 0o644)]:
+        clone.parent.chmod(directory_mode)
+        clone.chmod(file_mode)
+        assert user.get_errno(sparsefs.merge, path, [clone]) == errno.EACCES
+        assert user.get_errno(sparsefs.clone, clone.parent, testbed.local / "copy") == errno.EACCES
+    testbed.assert_history(b"public")
+    clone.parent.chmod(0o755)
+    user.call(sparsefs.merge, path, [clone])
+    user.call(sparsefs.clone, clone.parent, testbed.local / "copy")
+    testbed.assert_history(b"public", b"secret")
+    assert (testbed.cold / "copy/clone").stat().st_uid == FIRST_UID
+
+
+def test_another_user_cannot_reach_an_edit(testbed, user):
+    create_owned_file(testbed.local / "model", b"old", 0o666, SECOND_UID)
+    with sparsefs.edit(testbed.local / "model") as copy:
+        lease_path = copy.parents[1] / "lease"
+        for path in [copy, lease_path, copy.parents[1] / "base"]:
+            assert user.get_errno(os.open, path, os.O_RDONLY) == errno.EACCES
+        for action in ["publish", "end", "add_clones", "start_from"]:
+            assert user.get_errno(send_action, lease_path, action) == errno.EACCES
+
+
+def test_read_only_bind_mount_refuses_an_edit(testbed, tmp_path):
+    (testbed.local / "model").write_bytes(b"old")
+    run_command("mount", "--bind", "-o", "ro", testbed.local.directory, tmp_path)
+    testbed.child_stack.callback(run_command, "umount", tmp_path)
+    with expect_errno(errno.EROFS):
+        edit_file(tmp_path / "model")
+    testbed.assert_history(b"old")
