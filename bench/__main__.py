@@ -15,6 +15,7 @@ MODULES = {
     "idle": "idle_cluster",
     "membership": "membership",
     "operations": "time_operations",
+    "edits": "time_edits",
     "readers": "time_readers",
     "cold-reads": "time_cold_reads",
     "read-modify-write": "time_read_modify_write",

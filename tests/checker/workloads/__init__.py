@@ -22,6 +22,7 @@ from checker.workloads import (
     rotation,
     saves,
     snapshots,
+    transactions,
     writers,
 )
 
@@ -37,6 +38,7 @@ WORKLOADS = {
     "rotation": rotation,
     "saves": saves,
     "snapshots": snapshots,
+    "transactions": transactions,
     "writers": writers,
 }
 WORKLOAD_NAMES = [SESSION_WORKLOAD, *WORKLOADS]

@@ -6,6 +6,7 @@ from checker.analysis import analyze_calls
 from checker.errors import FaultLog, check_errors
 from checker.report import Report
 from checker.workloads.editor import describe_mismatch
+from checker.workloads.transactions import INITIAL_STATE
 
 
 def create_call(call_id, kind, **fields):
@@ -26,6 +27,13 @@ def create_save(call_id, session, checksum, **fields):
 def create_head(sequence, checksum):
     entry = {"sequence": sequence, "replaced_sequence": sequence - 1, "size": 1, "was_head": True}
     return create_call(20 + sequence, "read_revision", name="f", entry=entry, checksum=checksum)
+
+
+def create_transaction(call_id, base, state, **fields):
+    return [
+        create_call(call_id, "edit", target="file", end=call_id + 1.5, **fields),
+        create_call(call_id + 1, "intend", target="file", stamp=call_id, base=base, state=state),
+    ]
 
 
 JOB_RULES = {"drafts": "draft-publication", "mappings": "mapped-stores", "writers": "shared-save"}
@@ -103,6 +111,14 @@ VALID_HISTORIES = {
         create_call(2, "publish_id"),
         create_call(3, "read_id", host_index=0, published_id=2),
     ],
+    "transactions": [
+        *create_transaction(1, INITIAL_STATE, [1, 0]),
+        *create_transaction(3, [1, 0], [1, 3], error="EIO"),
+        create_call(5, "read_state", target="file", state=[1, 0]),
+        *create_transaction(6, [1, 0], [6, 0], error="EIO", is_unknown=True),
+        create_call(8, "read_state", target="file", state=[6, 0]),
+        create_call(9, "read_state", target="file", state=[6, 0]),
+    ],
     "snapshots": [
         create_call(1, "create_snapshot", session=100),
         create_call(2, "read_restored", mismatch=None),
@@ -161,6 +177,12 @@ def test_oracle_accepts_a_valid_history_only_with_a_final_audit(workload):
         ("policies", "policy", {5: {"id_count": 0}}),
         ("snapshots", "snapshot", {20: {"tree_id": 400}}),
         ("snapshots", "snapshot", {21: {"tree_id": 200}}),
+        ("transactions", "transaction", {9: {"state": [6, 3]}}),  # Parts of two edits.
+        ("transactions", "transaction", {9: {"state": [1, 3]}}),  # A failed edit.
+        ("transactions", "transaction", {3: {"error": None, "end": 20}}),  # A lost update.
+        ("transactions", "transaction", {7: {"start": 8.7, "end": 8.8}}),  # A read before its edit.
+        ("transactions", "close-to-open", {5: {"state": INITIAL_STATE}}),
+        ("transactions", "close-to-open", {9: {"state": [1, 0]}}),
         ("readers", "close-to-open", {3: {"published_id": 1}}),
         ("readers", "exact-read", {3: {"published_id": 0}}),
         ("removals", "removal", {4: {"name": "a"}}),
