@@ -1,10 +1,11 @@
 """Times `sparsefs edit` and `merge` on an aged 800 GiB file, and the edit of a directory of shards.
 
-The file has the extent tree of a dense checkpoint after many delta cycles. It repeats 1 GiB of extents, so it needs
+The file has the extent tree of a dense checkpoint after many delta cycles. It repeats 32 MiB of data, so it needs
 little space. Each figure is the median and the range of several runs. A second mount checks the written bytes.
 """
 
 import argparse
+import ctypes
 import os
 import random
 import statistics
@@ -37,18 +38,18 @@ def create_aged_file(path: Path, size: int) -> None:
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
     source = os.open(path, os.O_RDONLY)
 
-    def repeat_prefix(length: int, total_length: int, max_step: int) -> None:
-        while length < total_length:
-            os.fsync(descriptor)
-            step = min(length, total_length - length, max_step)
-            length += os.copy_file_range(source, descriptor, step, 0, length)
-
-    # Writes in random order leave extents that do not continue each other.
     extent_size = GIB // EXTENTS_PER_GIB
-    for index in random.sample(range(16), 16):
+    for index in range(16):
         os.pwrite(descriptor, os.urandom(extent_size), index * extent_size)
         os.fsync(descriptor)
-    repeat_prefix(16 * extent_size, size, 2 * GIB)
+    length = 16 * extent_size
+    while length < size:
+        offsets = [ctypes.byref(ctypes.c_long(offset)) for offset in (0, length)]
+        step = ctypes.c_long(min(length, size - length, GIB))
+        count = ctypes.CDLL(None).copy_file_range(source, offsets[0], descriptor, offsets[1], step, 0)
+        assert count > 0, f"copy_file_range to offset {length} returned {count}"
+        length += count
+        os.fsync(descriptor)
     os.close(source)
     os.close(descriptor)
 

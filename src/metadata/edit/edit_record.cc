@@ -144,7 +144,7 @@ Result<bool> end_edit(etcd::KeyValueStore& etcd, const Edit& edit, std::vector<e
 
 Status check_edit_is_live(etcd::KeyValueStore& etcd, const Edit& edit, const CallContext& context) {
   if (!TRY(etcd.get(edit.get_lease_key(), context))) return make_ended_error(edit.id);
-  const Status status = edit.start_sequence == 0 ? Status() : etcd.check_sequence(edit.start_sequence, context);
+  Status status = edit.start_sequence == 0 ? Status() : etcd.check_sequence(edit.start_sequence, context);
   if (!has_error_code(status, ErrorCode::kConflict)) return status;
   return make_error(ErrorCode::kIo, "the metadata was restored during {}, which may have undone its writes",
                     format_edit_name(edit.id));

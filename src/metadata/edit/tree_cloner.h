@@ -28,7 +28,8 @@ class TreeCloner {
  public:
   TreeCloner(Namespace& directory_tree, ThreadPool& pool) : directory_tree_(directory_tree), pool_(pool) {}
 
-  // Each update is conditional on `lease_key`. Each file whose source has a commit gets a synced one, with the host and author of `commit`.
+  // Each update is conditional on `lease_key`. Each file whose source has a commit gets a synced one, with the host and
+  // author of `commit`.
   Status clone_trees(std::span<const CloneRequest> requests, const std::string& lease_key, const HistoryEntry& commit,
                      const ContextFactory& contexts);
 

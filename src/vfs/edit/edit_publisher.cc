@@ -61,6 +61,7 @@ Result<std::vector<Part>> settle_parts(const EditCall& call) {
   if (parts.empty())
     return make_error(ErrorCode::kNotFound, "the edit has not created {}", quote_name(edit.target.name));
   std::vector<EditedFile> files;
+  files.reserve(parts.size());
   for (const Part& part : parts) files.push_back({part.inode_id, part.index});
   if (parts.front().is_directory) files = TRY(list_part_files(call, 0));
   TRY(settle_writes(call, files));

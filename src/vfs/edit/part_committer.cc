@@ -135,7 +135,7 @@ class PartCommitter {
   }
 
   Result<metadata::CommitResult> send_commit(const metadata::CommitRequest& request) const {
-    const auto result = session_.commit(request, call_.make_context());
+    auto result = session_.commit(request, call_.make_context());
     if (has_error_code(result, ErrorCode::kStale)) {
       TRY(metadata::check_edit_is_live(call_.etcd, edit_, call_.make_context()));
       return make_moved_error();

@@ -92,7 +92,8 @@ Result<TreeState> read_snapshot_tree(const EditCall& call, const Inode& top, Sna
   return tree;
 }
 
-Result<TreeState> read_handle_tree(const EditCall& call, KernelInodeKind kind, const Inode& inode, SnapshotView& snapshots) {
+Result<TreeState> read_handle_tree(const EditCall& call, KernelInodeKind kind, const Inode& inode,
+                                   SnapshotView& snapshots) {
   if (kind == KernelInodeKind::kInode) return read_live_tree(call, inode.id);
   if (kind == KernelInodeKind::kRevisionFile) return read_revision(call, inode);
   if (kind == KernelInodeKind::kSnapshotEntry) return read_snapshot_tree(call, inode, snapshots);

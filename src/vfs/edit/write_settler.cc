@@ -159,6 +159,7 @@ Result<std::vector<EditedFile>> list_part_files(const EditCall& call, uint64_t p
     return make_error(ErrorCode::kTooLarge, "the working copy has more than {} entries", metadata::kMaxTreeEntryCount);
   }
   std::vector<EditedFile> part_files;
+  part_files.reserve(files.ids.size());
   for (const InodeId id : files.ids) part_files.push_back({id, part_index});
   return part_files;
 }

@@ -27,6 +27,7 @@ import sparsefs, sys
 with sparsefs.edit(sys.argv[1]) as copy:
     for name in sys.argv[2:]:
         (copy.parent / name).write_bytes(b"new")
+    print("finished", file=sys.stderr, flush=True)
 """
 
 
@@ -43,12 +44,12 @@ def start_edit_process(directory, kind):
 
 
 def list_written_keys(body):
-    """Returns the keys that an etcd transaction puts."""
+    """Returns the keys that an etcd transaction puts or deletes."""
 
     def visit(transaction):
         for operation in transaction.get("success", []):
-            if "request_put" in operation:
-                yield base64.b64decode(operation["request_put"]["key"])
+            for kind in operation.keys() & {"request_put", "request_delete_range"}:
+                yield base64.b64decode(operation[kind]["key"])
             yield from visit(operation.get("request_txn", {}))
 
     return list(visit(json.loads(body or b"{}")))
@@ -85,13 +86,15 @@ def test_kill_at_each_update_leaves_the_old_or_the_new_state(testbed, kind, vict
                 testbed.cluster.restart(testbed.local.name)
             error = process.communicate(timeout=TIMEOUT_SECONDS)[1]
         state = read_tree(testbed.cold / str(step))
-        is_unknown = process.returncode == -signal.SIGKILL or "UnknownOutcomeError" in error
+        # The mount may complete a publication that a killed client has requested.
+        is_unknown = (process.returncode == -signal.SIGKILL and "finished" in error) or "UnknownOutcomeError" in error
         assert state in ([before, after] if is_unknown else [before if process.returncode else after]), error
         outcomes.append(state == after)
         if not reached_event.is_set():
             break
     # One update publishes the edit, and the next one ends it.
-    assert outcomes == [False] * (len(outcomes) - 3) + [True] * 3 and len(outcomes) > 6
+    assert outcomes[-3:] == [True] * 3 and len(outcomes) > 6
+    assert not any(outcomes[: 4 if victim == "client" else -3])
     testbed.is_cluster_reusable = victim == "client"
     for step, is_published in enumerate(outcomes):
         assert read_tree(testbed.cold / str(step)) == (after if is_published else before)

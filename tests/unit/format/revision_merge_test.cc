@@ -63,7 +63,8 @@ class RevisionMerge : public testing::Test {
     const auto read_extents = [&](std::span<const Extent> extents, uint64_t offset, MutableByteSpan output) -> Status {
       for (const auto& [range, chunk, chunk_offset] : extents) {
         read_byte_count_ += range.length;
-        std::copy_n(TRY(model_.chunks.get_chunk(chunk)).data() + chunk_offset, range.length, &output[range.offset - offset]);
+        std::copy_n(TRY(model_.chunks.get_chunk(chunk)).data() + chunk_offset, range.length,
+                    &output[range.offset - offset]);
       }
       return {};
     };
@@ -89,7 +90,8 @@ TEST_F(RevisionMerge, EqualsTheMergeOfByteArrays) {
       const Result<MergedChanges> changes = merge_parts(*reference, parts);
       ASSERT_EQ(has_error_code(changes, ErrorCode::kConflict), !expected) << round;
       if (!expected) continue;
-      ASSERT_EQ(model_.read_bytes(model_.commit_edits(moved, changes->edits, changes->size).revision), *expected) << round;
+      ASSERT_EQ(model_.read_bytes(model_.commit_edits(moved, changes->edits, changes->size).revision), *expected)
+          << round;
     }
     conflict_count += expected ? 0 : 1;
   }
