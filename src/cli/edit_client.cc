@@ -90,7 +90,6 @@ Status EditClient::start_merge(std::span<const std::string> clones) const {
   std::map<std::filesystem::path, std::vector<std::string>> names_by_directory;
   for (const std::string& clone : clones) {
     const std::filesystem::path path = TRY(resolve_path(clone));
-    TRY(check_not_mount_point(path));
     names_by_directory[path.parent_path()].push_back(etcd::encode_base64(path.filename().string()));
   }
   for (const auto& [directory, names] : names_by_directory) {
@@ -102,15 +101,5 @@ Status EditClient::start_merge(std::span<const std::string> clones) const {
 }
 
 Status EditClient::publish() const { return send_query(lease_, {{"action", "publish"}}); }
-
-Result<nlohmann::json> read_origin(const File& source, const std::filesystem::path& source_path) {
-  return fuse::query_open_file(source, source_path, {{"command", "edit"}, {"action", "get_origin"}});
-}
-
-Status set_origin(const File& clone, const std::filesystem::path& clone_path, nlohmann::json origin) {
-  origin.update({{"command", "edit"}, {"action", "set_origin"}});
-  TRY(fuse::query_open_file(clone, clone_path, origin));
-  return {};
-}
 
 }  // namespace sparsefs::cli

@@ -32,8 +32,4 @@ class EditClient {
   File lease_;
 };
 
-// Lets `sparsefs merge` commit the changes of `clone` to the revision that `origin` names, a result of read_origin().
-Result<nlohmann::json> read_origin(const File& source, const std::filesystem::path& source_path);
-Status set_origin(const File& clone, const std::filesystem::path& clone_path, nlohmann::json origin);
-
 }  // namespace sparsefs::cli

@@ -22,6 +22,7 @@ namespace {
 
 // For the requests of hosts.
 constexpr Duration kPollInterval = std::chrono::seconds(1);
+constexpr Duration kFullEditPassInterval = std::chrono::minutes(10);
 constexpr Duration kPassCheckInterval = std::chrono::seconds(10);
 
 // A poll reads every host's registration. Two intervals stay below kMaxObservationGap, so that no time is left
@@ -86,6 +87,17 @@ Status upgrade_format(etcd::KeyValueStore& etcd, const CallContext& context) {
   return {};
 }
 
+Pass make_edit_pass(etcd::KeyValueStore& etcd, const ContextFactory& contexts) {
+  return make_unconditional_pass([&etcd, &contexts, next_full_pass = Deadline()]() mutable -> Status {
+    if (SteadyClock::now() < next_full_pass) {
+      return metadata::collect_edits(etcd, get_wall_time() - kFullEditPassInterval, contexts.make_context());
+    }
+    TRY(metadata::collect_edits(etcd, Timestamp::min(), contexts.make_context()));
+    next_full_pass = make_deadline(kFullEditPassInterval);
+    return {};
+  });
+}
+
 Pass make_backup_pass(BackupManager& backups, metadata::Session& session, Duration backup_interval) {
   // Neither the state that an earlier process left nor that after a failure is known.
   return [&backups, &session, backup_interval, is_published = false]() mutable -> Result<bool> {
@@ -132,9 +144,7 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
              make_unconditional_pass([&] { return backups.list_backups().transform([](const auto& /*list*/) {}); }));
   start_task("policies", options.interval,
              make_unconditional_pass([&] { return metadata::propagate_policies(etcd, contexts.make_context()); }));
-  start_task("edits", options.interval, make_unconditional_pass([&] {
-               return metadata::collect_edits(etcd, get_wall_time(), contexts.make_context());
-             }));
+  start_task("edits", options.interval, make_edit_pass(etcd, contexts));
   start_task("changes", options.interval, make_unconditional_pass([&] { return collector.process_changes(); }));
   start_task("collection", options.collection_interval, [&] { return collector.collect_if_due(); });
   start_task("space", kPollInterval, [&] { return collector.serve_space_request(); });

@@ -5,7 +5,6 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "cli/command.h"
-#include "cli/edit_client.h"
 #include "cli/file_clone.h"
 #include "cli/tree_copy.h"
 #include "cli/user_attributes.h"
@@ -52,15 +51,10 @@ class CloneCommand : public Command {
     if (S_ISDIR(attributes.st_mode) && !target_path_.has_filename()) target_path_ = target_path_.parent_path();
     TRY(check_target(target_path_, attributes.st_dev));
     if (S_ISDIR(attributes.st_mode)) return clone_tree(source_path_, target_path_, stop_token);
-    // If SOURCE gets a commit during the copy, the origin is outdated, and a merge fails. A mount of 0.4.0 has none.
-    const Result<nlohmann::json> origin = read_origin(source, source_path_);
     // TARGET appears whole or not at all.
     const std::filesystem::path temporary_path = target_path_.parent_path() / (".clone-" + generate_random_id());
-    const File target = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, attributes.st_mode & 0777));
-    Status status = clone_contents(source, source_path_, target, stop_token).and_then([&] {
-      return copy_user_attributes(source, source_path_, target, temporary_path);
-    });
-    if (status && origin) status = set_origin(target, temporary_path, *origin);
+    File target = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, attributes.st_mode & 0777));
+    Status status = fill_clone(source, std::move(target), temporary_path, stop_token);
     if (status && renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, target_path_.c_str(), RENAME_NOREPLACE) != 0) {
       status = make_system_error("cannot create " + target_path_.string());
     }
@@ -69,6 +63,25 @@ class CloneCommand : public Command {
   }
 
  private:
+  // If SOURCE gets a commit during the copy, the origin is outdated, and a merge fails.
+  Status fill_clone(const File& source, File clone, const std::filesystem::path& clone_path,
+                    const std::stop_token& stop_token) const {
+    TRY(copy_user_attributes(source, source_path_, clone, clone_path));
+    // A mount of 0.4.0 refuses the query.
+    auto origin = fuse::query_open_file(source, source_path_, {{"command", "edit"}, {"action", "get_origin"}});
+    if (origin) {
+      origin->update({{"command", "edit"}, {"action", "set_origin"}});
+      TRY(fuse::query_open_file(clone, clone_path, *origin));
+    }
+    if (!origin || (*origin)["can_share"] != true) return clone_contents(source, source_path_, clone, stop_token);
+    struct stat attributes{};
+    if (fstat(clone.descriptor(), &attributes) != 0) return make_system_error("fstat");
+    clone = File();  // An open handle would hold this host at the empty revision.
+    TRY(fuse::query_open_file(source, source_path_,
+                              {{"command", "edit"}, {"action", "share_origin"}, {"clone", attributes.st_ino}}));
+    return {};
+  }
+
   std::filesystem::path source_path_;
   std::filesystem::path target_path_;
 };

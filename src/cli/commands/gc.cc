@@ -124,7 +124,7 @@ class GcCommand : public Command {
         keep_count_ ? metadata::RetentionPolicy{*keep_count_}
                     : TRY(metadata::resolve_retention(etcd, options.keep_revisions, contexts.make_context()));
     // It needs space in etcd, which the rest of the collection may be about to free.
-    if (const Status status = metadata::collect_edits(etcd, get_wall_time(), contexts.make_context()); !status) {
+    if (const Status status = metadata::collect_edits(etcd, Timestamp::min(), contexts.make_context()); !status) {
       spdlog::warn("the working copies of ended edits stay: {}", status.error().message);
     }
     GcResult result;

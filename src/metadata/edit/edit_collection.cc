@@ -89,7 +89,7 @@ class EditCollector {
 
 }  // namespace
 
-Status collect_edits(etcd::KeyValueStore& etcd, Timestamp now, const CallContext& context) {
+Status collect_edits(etcd::KeyValueStore& etcd, Timestamp min_result_time, const CallContext& context) {
   const ContextFactory contexts(context);
   std::vector<Edit> edits;
   const auto add_edit = [&](const etcd::KeyValue& key) -> Status {
@@ -100,9 +100,10 @@ Status collect_edits(etcd::KeyValueStore& etcd, Timestamp now, const CallContext
     edits.clear();
     return etcd.scan(kEditKeys, 0, add_edit, context);
   }));
+  std::erase_if(edits, [&](const Edit& edit) { return edit.result_id != 0 && edit.time < min_result_time; });
   if (edits.empty()) return {};
   const auto directory_tree = TRY(Namespace::open(etcd, contexts.make_context()));
-  return EditCollector(*directory_tree, contexts).collect_edits(edits, now);
+  return EditCollector(*directory_tree, contexts).collect_edits(edits, get_wall_time());
 }
 
 Result<bool> is_in_previous_state(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context) {

@@ -7,7 +7,8 @@ namespace sparsefs::metadata {
 // Removes the working copies of the edits that have ended or that no host holds, and each previous state of a directory
 // that is gone or was replaced again. Safe to interrupt, and to run concurrently with itself. Each request has the
 // whole timeout of `context`.
-Status collect_edits(etcd::KeyValueStore& etcd, Timestamp now, const CallContext& context);
+// An edit that retains a previous state costs several reads, so it is skipped if it began before `min_result_time`.
+Status collect_edits(etcd::KeyValueStore& etcd, Timestamp min_result_time, const CallContext& context);
 
 // Whether directory `id` is a previous state, or is in one. A removed directory is kNotFound.
 Result<bool> is_in_previous_state(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context);

@@ -4,6 +4,7 @@
 #include "metadata/format_version.h"
 #include "metadata/namespace/namespace_transaction.h"
 #include "vfs/control/control_names.h"
+#include "vfs/edit/clone_origins.h"
 #include "vfs/edit/edit_publisher.h"
 #include "vfs/edit/working_copies.h"
 #include "vfs/edit/write_settler.h"
@@ -24,6 +25,7 @@ struct Query {
   uint64_t part_count = 0;
   uint64_t part_index = 0;
   metadata::Origin origin;
+  InodeId clone_id = 0;
 };
 
 Result<Query> decode_query(std::string_view text) {
@@ -33,7 +35,8 @@ Result<Query> decode_query(std::string_view text) {
                 .replaces_head = object.value("replace", false),
                 .part_count = object.value("part_count", uint64_t{1}),
                 .part_index = object.value("part", uint64_t{0}),
-                .origin = {object.value("inode", InodeId{0}), object.value("sequence", etcd::Sequence{0})}};
+                .origin = {object.value("inode", InodeId{0}), object.value("sequence", etcd::Sequence{0})},
+                .clone_id = object.value("clone", InodeId{0})};
     for (const std::string& name : object.value("names", std::vector<std::string>())) {
       query.names.push_back(etcd::decode_base64(name));
     }
@@ -65,17 +68,6 @@ Result<json> create_edit(EditCall& call, const Inode& directory, const Query& qu
   return json{{"edit", id}, {"path", std::format("{}/{}", kControlDirectoryName, metadata::format_edit_name(id))}};
 }
 
-// Older releases would show the attribute, and cannot merge.
-Status set_origin(const EditCall& call, const Inode& clone, const metadata::Origin& origin) {
-  if (call.etcd.get_format_version() < metadata::kMinEditFormatVersion) return {};
-  const auto check = [&](const Inode& inode) {
-    return inode.uid == call.caller.uid ? Status() : call.check_access(inode, S_IWOTH, "the clone");
-  };
-  const metadata::ExtendedAttributeChange change{metadata::kOriginAttribute, metadata::encode_origin(origin)};
-  TRY(call.directory_tree.set_attributes(clone.id, {.extended_attribute = change}, call.make_context(), check));
-  return {};
-}
-
 Status run_lease_action(EditCall& call, const Query& query) {
   if (query.action == "start") {
     const auto tree = TRY(start_edit(call, query.part_count));
@@ -100,23 +92,27 @@ bool EditQueries::needs_write_token(const json& action) {
 Result<json> EditQueries::run_query(KernelInodeKind kind, const Inode& inode, std::string_view text,
                                     const Caller& caller) {
   const Query query = TRY(decode_query(text));
-  if (query.action == "get_origin") {
-    return json{{"inode", kind == KernelInodeKind::kSnapshotEntry ? 0 : inode.id}, {"sequence", inode.head.sequence}};
-  }
-  if (services_.environment.options.is_read_only) return make_error(ErrorCode::kReadOnly, "the mount is read-only");
-  if (kind != KernelInodeKind::kInode && query.action != "start_from") {
-    return make_error(ErrorCode::kReadOnly, "history is read-only");
-  }
   const ContextFactory contexts = snapshots_.make_contexts(caller.stop_token);
   EditCall call{services_, caller,
                 query.action == "end" ? ContextFactory(contexts.make_context().with_timeout(kEndTimeout)) : contexts};
+  if (query.action == "get_origin") {
+    return json{{"inode", kind == KernelInodeKind::kSnapshotEntry ? 0 : inode.id},
+                {"sequence", inode.head.sequence},
+                {"can_share", TRY(can_share_origin(call, kind, inode))}};
+  }
+  if (services_.environment.options.is_read_only) return make_error(ErrorCode::kReadOnly, "the mount is read-only");
+  const bool reads_handle = query.action == "start_from" || query.action == "share_origin";
+  if (kind != KernelInodeKind::kInode && !reads_handle) return make_error(ErrorCode::kReadOnly, "history is read-only");
+  // A handle for writing alone does not show that the caller may read.
+  if (reads_handle && inode.uid != caller.uid) TRY(call.check_access(inode, S_IROTH, "the source"));
   if (query.action == "create") return create_edit(call, inode, query);
-  if (query.action == "set_origin")
-    return set_origin(call, inode, query.origin).transform([] { return json::object(); });
+  const auto make_empty_reply = [] { return json::object(); };
+  if (query.action == "set_origin") return set_origin(call, inode.id, query.origin).transform(make_empty_reply);
+  call.author = *AuthorResolver::finish_lookup(authors_.start_lookup(caller));
+  if (query.action == "share_origin")
+    return share_origin(call, kind, inode, query.clone_id).transform(make_empty_reply);
 
-  AuthorResolver::Lookup author_lookup = authors_.start_lookup(caller);
   call.edit = TRY(metadata::read_edit(call.etcd, query.edit_id, call.make_context()));
-  call.author = *AuthorResolver::finish_lookup(std::move(author_lookup));
   if (caller.uid != call.edit.uid) {
     return make_error(ErrorCode::kPermissionDenied, "the edit belongs to uid {}, not to uid {}", call.edit.uid,
                       caller.uid);

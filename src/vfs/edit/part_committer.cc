@@ -46,11 +46,7 @@ class PartCommitter {
       head_.inode.mode =
           TRY(call_.directory_tree.set_attributes(id, {.clears_set_id_bits = true}, call_.make_context())).mode;
     }
-    const metadata::CommitResult result = TRY(send_commit(request));
-    head_.inode.head = {.revision = request.revision, .sequence = result.sequence, .is_synced = true};
-    head_.inode.mtime = request.mtime;
-    head_.inode.ctime = std::max(head_.inode.ctime, result.ctime);
-    show_commit();
+    show_commit(call_, head_.inode, request, TRY(send_commit(request)));
     return {};
   }
 
@@ -146,16 +142,6 @@ class PartCommitter {
     return applied && *applied ? **applied : result;
   }
 
-  // As after any commit of this host, its next open gets the new revision. Readers keep theirs. A writer or a lock
-  // holds the host at its base, as it does against another host's commit.
-  void show_commit() const {
-    const KernelInodePointer node = call_.mount.inodes.record_publication(head_.inode);
-    if (!node) return;
-    if (call_.mount.committer.list_writable_nodes(head_.inode.id).empty())
-      call_.mount.inodes.supersede_read_node(*node);
-    call_.services.kernel_cache.invalidate_attributes(*node);
-  }
-
   const EditCall& call_;
   const metadata::Edit& edit_;
   metadata::Session& session_;
@@ -169,6 +155,18 @@ class PartCommitter {
 
 Status commit_parts(const EditCall& call, std::span<const Part> parts, const EntryName& name, InodeId id) {
   return PartCommitter(call, parts, name).commit_parts(id);
+}
+
+// A writer or a lock holds the host at its base, as it does against another host's commit.
+void show_commit(const EditCall& call, Inode inode, const metadata::CommitRequest& request,
+                 const metadata::CommitResult& result) {
+  inode.head = {.revision = request.revision, .sequence = result.sequence, .is_synced = result.is_synced};
+  inode.mtime = request.mtime;
+  inode.ctime = std::max(inode.ctime, result.ctime);
+  const KernelInodePointer node = call.mount.inodes.record_publication(inode);
+  if (!node) return;
+  if (call.mount.committer.list_writable_nodes(inode.id).empty()) call.mount.inodes.supersede_read_node(*node);
+  call.services.kernel_cache.invalidate_attributes(*node);
 }
 
 Result<bool> has_committed_parts(const EditCall& call, InodeId id) {

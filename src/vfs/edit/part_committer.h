@@ -17,7 +17,11 @@ struct Part {
 // Its errors are those of publish_edit().
 Status commit_parts(const EditCall& call, std::span<const Part> parts, const EntryName& name, InodeId id);
 
-// Whether the history of file `id` has that commit.
+// Makes this host's next open or stat of `inode` get a commit that no open file has made. Readers keep their revision.
+void show_commit(const EditCall& call, Inode inode, const metadata::CommitRequest& request,
+                 const metadata::CommitResult& result);
+
+// Whether the history of file `id` has the commit of commit_parts().
 Result<bool> has_committed_parts(const EditCall& call, InodeId id);
 
 }  // namespace sparsefs::vfs

@@ -32,6 +32,7 @@ for step in 1, 2:
     if (step, rank) == (killed_step, 1):
         filesystem._write_item = write_item_and_kill
     save_checkpoint({f"{rank}.{index}": torch.full((1 << 20,), float(step)) for index in range(2)}, path)
+torch.distributed.destroy_process_group()
 """
 
 

@@ -71,6 +71,14 @@ def test_disjoint_changes_become_one_revision_and_move_no_data(testbed):
     assert "has moved" in run_merge(testbed, 4).stderr
 
 
+def test_clone_shares_the_extent_tree_and_is_complete_at_once_on_its_host(testbed):
+    base = testbed.publish_file()
+    (clone,) = make_clones(testbed, 1)
+    assert clone.stat().st_size == len(base) and clone.read_bytes() == base
+    assert [entry.revision for entry in sparsefs.log(clone)] == [sparsefs.log(testbed.local / "model")[0].revision]
+    assert testbed.local.get_counter("store_sent_bytes") == 0
+
+
 def test_only_two_different_changes_of_one_byte_conflict(testbed):
     (testbed.local / "model").write_bytes(b"..........")
     first, second = make_clones(testbed, 2)

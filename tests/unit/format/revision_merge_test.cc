@@ -85,7 +85,9 @@ TEST_F(RevisionMerge, EqualsTheMergeOfByteArrays) {
     for (uint64_t count = 1 + model_.draw_below(4); count > 0; --count) parts.push_back(make_part(base));
     const auto expected = merge_bytes(base.bytes, parts);
     // As after a compaction, the revision that the parts are compared with may have none of their extents.
-    const ModelFile moved = base.bytes.empty() ? base : rewrite_range(base, {0, base.bytes.size()}, 0);
+    ModelFile compacted = base;
+    if (base.revision.size > 0) compacted = rewrite_range(base, {0, base.revision.size}, 0);
+    const ModelFile& moved = compacted;
     for (const ModelFile* reference : {&base, &moved}) {
       const Result<MergedChanges> changes = merge_parts(*reference, parts);
       ASSERT_EQ(has_error_code(changes, ErrorCode::kConflict), !expected) << round;
