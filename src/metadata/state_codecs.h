@@ -76,40 +76,25 @@ struct StateCodec<metadata::BasePin> {
 
 template <>
 struct StateCodec<metadata::LockKey> {
-  using LockKey = metadata::LockKey;
-
-  static std::unique_ptr<LockKey> create(StateArchive& archive, const LockKey* saved) {
-    const auto holder = archive.transfer_argument("holder", saved, &LockKey::holder_);
-    const auto key = archive.transfer_argument("key", saved, &LockKey::key_);
+  static std::unique_ptr<metadata::LockKey> create(StateArchive& archive, const metadata::LockKey* saved) {
+    metadata::LockKeyState state = saved != nullptr ? saved->get_state() : metadata::LockKeyState();
+    archive.transfer_value(state);
     if (!archive.should_create()) return nullptr;
-    return std::make_unique<LockKey>(archive.get_context<metadata::ClusterLocks>(), holder, key);
+    return std::make_unique<metadata::LockKey>(archive.get_context<metadata::ClusterLocks>(), std::move(state));
   }
 
-  // Release 0.3.0 has the first two members, and deletes a key in the background if they have these values.
-  static void transfer(StateArchive& archive, LockKey& self) {
-    bool may_have_delayed_put = true;
-    bool is_deleted = false;
-    archive.transfer_field("may_have_delayed_put_", may_have_delayed_put);
-    archive.transfer_field("is_deleted_", is_deleted);
-    TRANSFER_MEMBER(creation_sequence_);
-  }
+  static void transfer(StateArchive&, metadata::LockKey&) {}
 };
 
 // Both processes may send heartbeats meanwhile, and delete the same dropped keys.
-// Not carried: reaper_ starts its observations again, and next_heartbeat_time_ is at once.
 template <>
 struct StateCodec<metadata::ClusterLocks> {
   static void transfer(StateArchive& archive, metadata::ClusterLocks& self) {
     archive.set_context(self);
-    const MutexLock lock(self.mutex_);
-    TRANSFER_MEMBER(key_count_);
-    TRANSFER_MEMBER(holder_);
-    TRANSFER_MEMBER(held_locks_);
-    TRANSFER_MEMBER(dropped_keys_);
-    TRANSFER_MEMBER(reaping_end_time_);
-    // Neither process may unregister the holder while the other can still use it.
-    self.unregistration_time_ = self.clock_.now() + std::chrono::minutes(1);
-    if (!archive.is_loading()) self.key_count_ += kSkippedKeyCount;
+    self.visit_state([&](metadata::ClusterLockState& state) {
+      archive.transfer_value(state);
+      if (!archive.is_loading()) state.key_count += kSkippedKeyCount;
+    });
   }
 };
 

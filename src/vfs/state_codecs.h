@@ -298,29 +298,13 @@ struct StateCodec<vfs::FileCommitter> {
   }
 };
 
-template <>
-struct StateCodec<vfs::LocalLocks> {
-  static void transfer(StateArchive& archive, vfs::LocalLocks& self) { TRANSFER_MEMBER(locks_); }
-};
-
-// Not carried: directory_, whose files stay.
-template <>
-struct StateCodec<vfs::GuardLockTable> {
-  static void transfer(StateArchive& archive, vfs::GuardLockTable& self) WHILE_IDLE {
-    TRANSFER_MEMBER(grants_);
-    if (archive.is_loading()) self.lost_grants_.clear();  // The constructor has read the previous process's grants.
-    TRANSFER_MEMBER(lost_grants_);
-  }
-};
-
-// Not carried: each waiting request is repeated, and adds itself to blocking_owners_ again.
+// Each waiting request is repeated, and the files of GrantDirectory stay.
 template <>
 struct StateCodec<vfs::FileLocks> {
   static void transfer(StateArchive& archive, vfs::FileLocks& self) WHILE_IDLE {
-    TRANSFER_MEMBER(files_);
-    TRANSFER_MEMBER(file_ids_);
-    TRANSFER_MEMBER(detached_owner_count_);
-    TRANSFER_MEMBER(guard_locks_);
+    archive.transfer_field("locked_files", self.get_table().index);
+    self.get_guard_locks().visit_state(
+        [&](vfs::GuardLockState& state) { archive.transfer_field("guard_locks", state); });
   }
 };
 

@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kBackgroundTimeout = std::chrono::seconds(5);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
 constexpr Duration kIdleHolderTimeout = std::chrono::seconds(30);
+constexpr Duration kHandoverTimeout = std::chrono::minutes(1);
 constexpr Duration kGracePollInterval{500};
 constexpr Duration kReapingPeriod = 2 * LockReaper::kHolderTimeout;
 
@@ -56,10 +57,11 @@ prometheus::Counter& get_revocation_counter() {
 
 // A key that release() has deleted, or that was never created, is dropped too: a proxy may repeat its transaction.
 LockKey::~LockKey() {
-  decltype(locks_.held_locks_)::node_type held_lock;  // Its reclaimed key is destroyed after the mutex is released.
+  decltype(locks_.state_
+               .held_locks)::node_type held_lock;  // Its reclaimed key is destroyed after the mutex is released.
   const MutexLock lock(locks_.mutex_);
-  held_lock = locks_.held_locks_.extract(key_);
-  locks_.dropped_keys_.push_back(key_);
+  held_lock = locks_.state_.held_locks.extract(state_.key);
+  locks_.state_.dropped_keys.push_back(state_.key);
 }
 
 ClusterLocks::ClusterLocks(etcd::KeyValueStore& etcd, Clock& clock, std::string host_name)
@@ -96,7 +98,7 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire(InodeId id, const Loc
   std::unique_ptr<LockKey> lock_key = TRY(try_acquire_key({id, get_lock_kind(range), range}, wait, context));
   if (!lock_key) return nullptr;
   const MutexLock lock(mutex_);
-  held_locks_[lock_key->key_] = {id, range, lock_key->holder_};
+  state_.held_locks[lock_key->get_key()] = {id, range, lock_key->get_holder()};
   return lock_key;
 }
 
@@ -122,22 +124,33 @@ void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, cons
   std::erase(lock_keys, nullptr);
   for (size_t index = lock_keys.size(); index-- > 0;) {
     const MutexLock lock(mutex_);
-    auto held_lock = held_locks_.extract(lock_keys[index]->key_);
+    auto held_lock = state_.held_locks.extract(lock_keys[index]->get_key());
     if (held_lock && held_lock.mapped().reclaimed_key) lock_keys.push_back(std::move(held_lock.mapped().reclaimed_key));
   }
   etcd::Transaction deletion;
-  for (const auto& lock_key : lock_keys) deletion.on_success.emplace_back(etcd::Delete{lock_key->key_});
+  for (const auto& lock_key : lock_keys) deletion.on_success.emplace_back(etcd::Delete{lock_key->get_key()});
   if (!lock_keys.empty()) std::ignore = etcd_.execute(deletion, context);
 }
 
 void ClusterLocks::start_reaping() {
   const MutexLock lock(mutex_);
-  reaping_end_time_ = clock_.now() + kReapingPeriod;
+  state_.reaping_end_time = clock_.now() + kReapingPeriod;
+}
+
+void ClusterLocks::visit_state(const std::function<void(ClusterLockState&)>& visitor) {
+  const MutexLock lock(mutex_);
+  visitor(state_);
+  unregistration_time_ = clock_.now() + kHandoverTimeout;
+}
+
+uint64_t ClusterLocks::allocate_key_number() {
+  const MutexLock lock(mutex_);
+  return ++state_.key_count;
 }
 
 std::string ClusterLocks::get_holder_id() {
   const MutexLock lock(mutex_);
-  return holder_ ? holder_->id : "";
+  return state_.holder ? state_.holder->id : "";
 }
 
 Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire_key(const KeyRequest& request, LockWait* wait,
@@ -175,7 +188,7 @@ Result<bool> ClusterLocks::is_next_in_queue(const KeyRequest& request, const Loc
   const bool is_blocked = table.is_blocked(query);
   if (wait == nullptr || !request.range.is_exclusive()) return !is_blocked;
 
-  if (wait->queue_entry) query.queue_key = wait->queue_entry->key_;
+  if (wait->queue_entry) query.queue_key = wait->queue_entry->get_key();
   if (wait->is_upgrade && table.has_upgrade_deadlock(query)) {
     return make_error(ErrorCode::kDeadlock, "two hosts wait for each other's lock on inode {}", request.inode_id);
   }
@@ -195,7 +208,8 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(const KeyRequest& requ
   while (true) {
     const std::shared_ptr<LockHolder> holder = TRY(get_or_register_holder(context));
     const std::string holder_key = keys::format_lock_holder(holder->id);
-    const std::string key = format_lock_key(request.inode_id, request.kind, holder->id, ++key_count_, request.range);
+    const std::string key =
+        format_lock_key(request.inode_id, request.kind, holder->id, allocate_key_number(), request.range);
     const etcd::Sequence heartbeat = holder->heartbeat;
     etcd::Transaction transaction{{etcd::require_mod_revision(holder_key, heartbeat), etcd::require_absent(key)},
                                   {etcd::Put{key, holder->id}}};
@@ -214,9 +228,9 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(const KeyRequest& requ
             require_no_newer_key(etcd::get_prefix_end(own_prefix), etcd::get_prefix_end(prefix), checked_revision));
       }
     }
-    auto lock_key = std::make_unique<LockKey>(*this, holder, key);
+    auto lock_key = std::make_unique<LockKey>(*this, LockKeyState{holder, key});
     const auto result = TRY(etcd_.execute(transaction, context));
-    lock_key->creation_sequence_ = result.revision;
+    lock_key->state_.creation_sequence = result.revision;
     if (result.succeeded) return lock_key;
 
     const std::vector<etcd::KeyValue>& stored = result.get_keys(stored_holder);
@@ -239,7 +253,7 @@ Result<std::shared_ptr<LockHolder>> ClusterLocks::get_or_register_holder(const C
   {
     const MutexLock lock(mutex_);
     unregistration_time_ = clock_.now() + kIdleHolderTimeout;
-    if (holder_ && !holder_->is_revoked) return holder_;
+    if (state_.holder && !state_.holder->is_revoked) return state_.holder;
   }
   auto holder = std::make_shared<LockHolder>(std::format("{}-{}", generate_random_id(), host_name_));
   const std::string key = keys::format_lock_holder(holder->id);
@@ -249,12 +263,12 @@ Result<std::shared_ptr<LockHolder>> ClusterLocks::get_or_register_holder(const C
   holder->create_revision = result.get_keys(stored_holder).at(0).create_revision;
   holder->heartbeat = holder->create_revision;
   const MutexLock lock(mutex_);
-  if (!holder_ || holder_->is_revoked) {
-    holder_ = std::move(holder);
+  if (!state_.holder || state_.holder->is_revoked) {
+    state_.holder = std::move(holder);
   } else {
-    dropped_keys_.push_back(key);  // Another thread has registered meanwhile.
+    state_.dropped_keys.push_back(key);  // Another thread has registered meanwhile.
   }
-  return holder_;
+  return state_.holder;
 }
 
 Status ClusterLocks::send_heartbeat(LockHolder& holder, const CallContext& context) {
@@ -294,7 +308,7 @@ Status ClusterLocks::reclaim_locks(const CallContext& context) {
   std::map<std::string, HeldLock> lost_locks;
   {
     const MutexLock lock(mutex_);
-    for (const auto& [key, held_lock] : held_locks_) {
+    for (const auto& [key, held_lock] : state_.held_locks) {
       if (held_lock.holder->is_lost_in_restore) lost_locks[key] = {held_lock.inode_id, held_lock.range};
     }
   }
@@ -302,9 +316,9 @@ Status ClusterLocks::reclaim_locks(const CallContext& context) {
     std::unique_ptr<LockKey> lock_key =
         TRY(create_key({lost_lock.inode_id, get_lock_kind(lost_lock.range), lost_lock.range}, std::nullopt, context));
     const MutexLock lock(mutex_);
-    const auto held_lock = held_locks_.find(key);
-    if (!lock_key || held_lock == held_locks_.end()) continue;
-    held_lock->second.holder = lock_key->holder_;
+    const auto held_lock = state_.held_locks.find(key);
+    if (!lock_key || held_lock == state_.held_locks.end()) continue;
+    held_lock->second.holder = lock_key->get_holder();
     std::swap(held_lock->second.reclaimed_key, lock_key);
   }
   return {};
@@ -316,8 +330,8 @@ Status ClusterLocks::maintain_own_keys(const CallContext& context) {
   std::vector<etcd::Operation> deletions;
   {
     const MutexLock lock(mutex_);
-    holder = holder_;
-    for (const std::string& key : dropped_keys_) deletions.emplace_back(etcd::Delete{key});
+    holder = state_.holder;
+    for (const std::string& key : state_.dropped_keys) deletions.emplace_back(etcd::Delete{key});
   }
   if (holder && !holder->is_revoked && (!deletions.empty() || clock_.now() >= next_heartbeat_time_)) {
     TRY(send_heartbeat(*holder, context));
@@ -326,7 +340,7 @@ Status ClusterLocks::maintain_own_keys(const CallContext& context) {
   if (deletions.empty()) return {};
   TRY(etcd_.execute_in_batches(deletions, context));
   const MutexLock lock(mutex_);
-  dropped_keys_.erase(dropped_keys_.begin(), dropped_keys_.begin() + std::ssize(deletions));
+  state_.dropped_keys.erase(state_.dropped_keys.begin(), state_.dropped_keys.begin() + std::ssize(deletions));
   return {};
 }
 
@@ -335,9 +349,9 @@ Status ClusterLocks::unregister_if_idle(const CallContext& context) {
   {
     const MutexLock lock(mutex_);
     // Every LockKey and every running request shares the holder.
-    const bool is_unused = holder_.use_count() == 1 && dropped_keys_.empty();
+    const bool is_unused = state_.holder.use_count() == 1 && state_.dropped_keys.empty();
     if (!is_unused || clock_.now() < unregistration_time_) return {};
-    holder = std::move(holder_);
+    holder = std::move(state_.holder);
   }
   TRY(etcd_.execute({require_live_holder(*holder), {etcd::Delete{keys::format_lock_holder(holder->id)}}}, context));
   return {};
@@ -349,7 +363,7 @@ Status ClusterLocks::run_background_pass(const CallContext& context) {
   TRY(unregister_if_idle(context));
   {
     const MutexLock lock(mutex_);
-    if (clock_.now() >= reaping_end_time_) return {};
+    if (clock_.now() >= state_.reaping_end_time) return {};
   }
   return reaper_.run_pass(context);
 }

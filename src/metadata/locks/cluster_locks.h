@@ -8,7 +8,6 @@
 
 #include "base/mutex.h"
 #include "base/reserved_thread.h"
-#include "base/state_codec.h"
 #include "metadata/inode.h"
 #include "metadata/locks/lock_reaper.h"
 #include "metadata/locks/lock_table.h"
@@ -30,32 +29,36 @@ struct LockHolder {
   std::atomic<bool> is_lost_in_restore = false;  // Why it is revoked.
 };
 
+// What a handover carries of a LockKey.
+struct LockKeyState {
+  std::shared_ptr<LockHolder> holder;
+  std::string key;
+  etcd::Sequence creation_sequence = 0;
+};
+
 // A lock on one range, or an entry in the queue for one. Destruction deletes the key in the background, and must
 // precede that of the ClusterLocks.
 class LockKey {
  public:
-  LockKey(ClusterLocks& locks, std::shared_ptr<LockHolder> holder, std::string key)
-      : locks_(locks), holder_(std::move(holder)), key_(std::move(key)) {}
+  LockKey(ClusterLocks& locks, LockKeyState state) : locks_(locks), state_(std::move(state)) {}
   ~LockKey();
   LockKey(const LockKey&) = delete;
   LockKey& operator=(const LockKey&) = delete;
 
   // Exists in etcd while the lock is held, and is never used again. See CommitRequest::lock_key.
-  const std::string& get_key() const { return key_; }
-  // A revision at which the key was new. 0 for a key that release 0.3.0 has handed over.
-  etcd::Sequence get_creation_sequence() const { return creation_sequence_; }
-  const std::shared_ptr<LockHolder>& get_holder() const { return holder_; }
+  const std::string& get_key() const { return state_.key; }
+  // A revision at which the key was new.
+  etcd::Sequence get_creation_sequence() const { return state_.creation_sequence; }
+  const std::shared_ptr<LockHolder>& get_holder() const { return state_.holder; }
   // False is only a hint: the host learns of a revocation with its next heartbeat.
-  bool is_revoked() const { return holder_->is_revoked; }
+  bool is_revoked() const { return state_.holder->is_revoked; }
+  const LockKeyState& get_state() const { return state_; }
 
  private:
-  friend StateCodec<LockKey>;
   friend class ClusterLocks;
 
   ClusterLocks& locks_;
-  const std::shared_ptr<LockHolder> holder_;
-  const std::string key_;
-  etcd::Sequence creation_sequence_ = 0;
+  LockKeyState state_;
 };
 
 // The state of one blocking request, between its attempts.
@@ -64,6 +67,24 @@ struct LockWait {
   bool is_upgrade = false;
   std::unique_ptr<LockKey> queue_entry;
   size_t queue_position = 0;  // How many requests were ahead at the last attempt.
+};
+
+struct HeldLock {
+  InodeId inode_id = 0;
+  LockRange range;
+  std::shared_ptr<LockHolder> holder;  // Of `reclaimed_key`, if there is one.
+  // Excludes other hosts in place of a key that a metadata restore has invalidated. No commit is conditional on it,
+  // because the restore may have changed the file, or hidden that the lock had been revoked.
+  std::unique_ptr<LockKey> reclaimed_key;
+};
+
+// What a handover carries of ClusterLocks.
+struct ClusterLockState {
+  uint64_t key_count = 0;
+  std::shared_ptr<LockHolder> holder;
+  std::map<std::string, HeldLock> held_locks;  // By the key that ClusterLocks::try_acquire() returned.
+  std::vector<std::string> dropped_keys;
+  Deadline reaping_end_time;
 };
 
 // Byte-range locks between hosts. Keys of one host never conflict with one another, so a host upgrades by adding an
@@ -101,9 +122,10 @@ class ClusterLocks {
   // conflict it also runs a LockReaper, so that the locks of a dead host are released without a maintenance node. For
   // one thread at a time.
   Status run_background_pass(const CallContext& context) EXCLUDES(mutex_);
+  // For a handover. Neither process unregisters the holder while the other may still use it.
+  void visit_state(const std::function<void(ClusterLockState&)>& visitor) EXCLUDES(mutex_);
 
  private:
-  friend StateCodec<ClusterLocks>;
   friend class LockKey;
 
   struct KeyRequest {
@@ -118,19 +140,11 @@ class ClusterLocks {
     etcd::Sequence revision = 0;
   };
 
-  struct HeldLock {
-    InodeId inode_id = 0;
-    LockRange range;
-    std::shared_ptr<LockHolder> holder;  // Of `reclaimed_key`, if there is one.
-    // Excludes other hosts in place of a key that a metadata restore has invalidated. No commit is conditional on it,
-    // because the restore may have changed the file, or hidden that the lock had been revoked.
-    std::unique_ptr<LockKey> reclaimed_key;
-  };
-
   void start_reaping() EXCLUDES(mutex_);
   Result<std::shared_ptr<LockHolder>> get_or_register_holder(const CallContext& context) EXCLUDES(mutex_);
   // Empty if the host is not registered.
   std::string get_holder_id() EXCLUDES(mutex_);
+  uint64_t allocate_key_number() EXCLUDES(mutex_);
   Result<std::unique_ptr<LockKey>> try_acquire_key(const KeyRequest& request, LockWait* wait,
                                                    const CallContext& context);
   // Joins the queue if the request must wait.
@@ -149,16 +163,12 @@ class ClusterLocks {
   etcd::KeyValueStore& etcd_;
   Clock& clock_;
   const std::string host_name_;
-  std::atomic<uint64_t> key_count_ = 0;
   LockReaper reaper_;                  // Used by run_background_pass() alone.
   Deadline next_heartbeat_time_ = {};  // Likewise.
 
   Mutex mutex_;
-  std::shared_ptr<LockHolder> holder_ GUARDED_BY(mutex_);
-  std::map<std::string, HeldLock> held_locks_ GUARDED_BY(mutex_);  // By the key that try_acquire() returned.
-  std::vector<std::string> dropped_keys_ GUARDED_BY(mutex_);
+  ClusterLockState state_ GUARDED_BY(mutex_);
   Deadline unregistration_time_ GUARDED_BY(mutex_);  // If the holder has no key by then.
-  Deadline reaping_end_time_ GUARDED_BY(mutex_);
   ReservedThread background_thread_;
 };
 

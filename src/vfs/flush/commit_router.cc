@@ -44,7 +44,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
         .is_moved_append = request.is_moved_append,
         .is_under_range_lock =
             !open.lock_key.empty() && node->get_handles().has_handle(&FileHandle::has_taken_range_lock),
-        .may_have_concurrent_writer = file_locks_.may_have_concurrent_writer(*node, context.stop_token),
+        .may_have_concurrent_writer = file_locks_.get_databases().may_have_concurrent_writer(*node, context.stop_token),
         .was_emptied = open.file && open.file->get_state().was_emptied,
         .is_truncating_creation = open.is_truncating_creation,
         .has_unflushed_truncation = open.unflushed_truncation_count > 0,
@@ -57,7 +57,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
       request.conflict = metadata::ConflictPolicy::kReplace;
       if (request.kind == metadata::CommitKind::kBackground) request.kind = metadata::CommitKind::kClose;
     }
-    if (!request.is_draft && open.file && file_locks_.has_stale_reader_table(*node)) {
+    if (!request.is_draft && open.file && file_locks_.get_databases().has_stale_reader_table(*node)) {
       auto error =
           make_error(ErrorCode::kStale, "inode {} is newer than this host's LMDB reader table", state.inode.id);
       open.file->refuse_commits(error.error());  // Also after the table's locks are released.
@@ -102,14 +102,14 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
 
 Result<metadata::CommitResult> CommitRouter::commit_journal(const InodeState& state, metadata::CommitRequest& request,
                                                             const CallContext& context) {
-  std::optional<FileLocks::DatabaseLock> database_lock = file_locks_.find_database_lock(state.last_name);
+  std::optional<DatabaseLock> database_lock = file_locks_.get_databases().find_database_lock(state.last_name);
   while (true) {
     request.lock_key = database_lock ? database_lock->key : "";
     auto result = session_.commit(request, context);
     if (!database_lock || !has_error_code(result, ErrorCode::kStale)) return result;
-    if (TRY(file_locks_.is_lost(*database_lock, context))) break;
+    if (TRY(file_locks_.get_databases().is_lost(*database_lock, context))) break;
     // Each change of SQLite's locks replaces the key, and the commit may be that of another connection or a timer.
-    database_lock = file_locks_.find_database_lock(state.last_name);
+    database_lock = file_locks_.get_databases().find_database_lock(state.last_name);
     if (database_lock && database_lock->key == request.lock_key) return result;
     if (context.is_expired())
       return make_error(ErrorCode::kUnavailable, "no commit within io_timeout = {}", options_.io_timeout);
@@ -119,7 +119,7 @@ Result<metadata::CommitResult> CommitRouter::commit_journal(const InodeState& st
   request.conflict = metadata::ConflictPolicy::kRefuse;
   Result<metadata::CommitResult> result = make_error(
       ErrorCode::kStale, "another host has taken the lock on the database in inode {}", database_lock->inode_id);
-  if (LockKeyPointer key = TRY(file_locks_.try_reacquire_key(*database_lock, context))) {
+  if (LockKeyPointer key = TRY(file_locks_.get_databases().try_reacquire_key(*database_lock, context))) {
     request.lock_key = key->get_key();
     result = session_.commit(request, context);
     std::vector<LockKeyPointer> keys;

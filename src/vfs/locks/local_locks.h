@@ -5,7 +5,6 @@
 #include <set>
 #include <vector>
 
-#include "base/state_codec.h"
 #include "metadata/locks/lock_range.h"
 
 namespace sparsefs::vfs {
@@ -50,9 +49,12 @@ struct FileLock {
 };
 
 // The locks of one host on one file, exact to the byte. No I/O and no mutex.
-class LocalLocks {
- public:
+struct LocalLocks {
+  // Each request takes time in proportion to their number.
+  static constexpr size_t kMaxLockCount = 4096;
   static constexpr size_t kMaxClusterRangeCount = 64;
+
+  std::vector<FileLock> locks;  // Those of one owner do not overlap.
 
   // Returns a lock of another owner that excludes `request`.
   std::optional<FileLock> find_conflict(const FileLock& request) const;
@@ -63,16 +65,13 @@ class LocalLocks {
   // Gives the selected locks to `owner`, with no handle.
   void transfer_locks(const std::function<bool(const FileLock&)>& is_selected, uint64_t owner);
 
-  const std::vector<FileLock>& list_locks() const { return locks_; }
+  const std::vector<FileLock>& list_locks() const { return locks; }
+  bool has_lock_of_owner(const FileLock& request) const;
+  bool has_exclusive_lock_through(const void* handle) const;
   // The ranges that the host must hold in the cluster. Beyond kMaxClusterRangeCount, each covers the whole file.
   std::set<LockRange> list_cluster_ranges(LockScope scope) const;
   // The one of those for `request`, which has been applied, has a mode and is not host-local.
   LockRange get_cluster_range(const FileLock& request, LockScope scope) const;
-
- private:
-  friend StateCodec<LocalLocks>;
-
-  std::vector<FileLock> locks_;  // Those of one owner do not overlap.
 };
 
 }  // namespace sparsefs::vfs
