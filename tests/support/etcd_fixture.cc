@@ -3,6 +3,7 @@
 #include "etcd/grpc_call.h"
 #include "etcd/rpc_fields.h"
 #include "metadata/keys.h"
+#include "metadata/locks/lock_keys.h"
 #include "net/certificates.h"
 #include "net/socket.h"
 
@@ -33,7 +34,9 @@ bool has_put(std::string_view body) {
   return has_operation(body.substr(etcd::kGrpcPrefixSize), etcd::rpc::operation::kPut);
 }
 
+// The grant of a lock does not count, although it deletes the tokens of other holders.
 bool has_deletion(std::string_view body) {
+  if (has_put(body) && body.contains(metadata::keys::kLockTokens)) return false;
   return has_operation(body.substr(etcd::kGrpcPrefixSize), etcd::rpc::operation::kDeleteRange);
 }
 

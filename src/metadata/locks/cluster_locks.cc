@@ -30,10 +30,12 @@ std::vector<LockKind> list_conflicting_kinds(LockKind kind) {
   return {LockKind::kExclusive, LockKind::kShared};
 }
 
-std::vector<etcd::Compare> require_live_holder(const LockHolder& holder) {
-  const std::string key = keys::format_lock_holder(holder.id);
-  return {etcd::require_create_revision(key, holder.create_revision),
-          {.key = key, .target = etcd::Compare::Target::kValue, .value = keys::kLiveHolderValue}};
+// Deletes the tokens of the other holders of `id`, as part of an exclusive grant to `holder_id`.
+void add_token_deletions(InodeId id, const std::string& holder_id, std::vector<etcd::Operation>& writes) {
+  const std::string prefix = keys::format_lock_token(format_kind_prefix(id, LockKind::kExclusive));
+  const std::string own_prefix = prefix + holder_id + "/";
+  writes.emplace_back(etcd::Delete{prefix, own_prefix});
+  writes.emplace_back(etcd::Delete{etcd::get_prefix_end(own_prefix), etcd::get_prefix_end(prefix)});
 }
 
 etcd::Compare require_no_newer_key(std::string begin, std::string end, etcd::Sequence revision) {
@@ -54,6 +56,12 @@ prometheus::Counter& get_revocation_counter() {
 }
 
 }  // namespace
+
+std::vector<etcd::Compare> require_live_holder(const LockHolder& holder) {
+  const std::string key = keys::format_lock_holder(holder.id);
+  return {etcd::require_create_revision(key, holder.create_revision),
+          {.key = key, .target = etcd::Compare::Target::kValue, .value = keys::kLiveHolderValue}};
+}
 
 // A key that release() has deleted, or that was never created, is dropped too: a proxy may repeat its transaction.
 LockKey::~LockKey() {
@@ -95,10 +103,12 @@ void ClusterLocks::start() {
 
 Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire(InodeId id, const LockRange& range, LockWait* wait,
                                                            const CallContext& context) {
-  std::unique_ptr<LockKey> lock_key = TRY(try_acquire_key({id, get_lock_kind(range), range}, wait, context));
+  const bool has_token = range == LockRange{LockMode::kExclusive};
+  std::unique_ptr<LockKey> lock_key = TRY(try_acquire_key({id, get_lock_kind(range), range, has_token}, wait, context));
   if (!lock_key) return nullptr;
   const MutexLock lock(mutex_);
-  state_.held_locks[lock_key->get_key()] = {id, range, lock_key->get_holder()};
+  state_.held_locks[lock_key->get_key()] = {id, range, lock_key->get_holder(), nullptr,
+                                            lock_key->get_state().token_key};
   return lock_key;
 }
 
@@ -120,6 +130,43 @@ Result<bool> ClusterLocks::has_later_write_lock(InodeId id, etcd::Sequence seque
   });
 }
 
+Result<std::optional<std::vector<etcd::Compare>>> ClusterLocks::check_token(InodeId id, const std::string& token_key,
+                                                                            const CallContext& context) {
+  TRY(reclaim_locks(context));
+  etcd::Transaction read;
+  const auto token_read = read.add_get({token_key});
+  const auto result = TRY(etcd_.execute(read, context));
+  const etcd::KeyValue* token = result.find_key(token_read);
+  if (token == nullptr) return std::nullopt;
+  const std::string holder_id = get_holder_id();
+  // This registration has reclaimed the lock, so any other key is that of a former holder.
+  if (token->value == holder_id && TRY(is_registration_live(context)))
+    return std::vector{etcd::require_present(token_key)};
+  const LockTable table = TRY(LockTable::read(etcd_, id, context));
+  const bool has_other_reader = std::ranges::any_of(table.list_entries(), [&](const LockTable::Entry& entry) {
+    return entry.kind == LockKind::kShared && entry.holder_id != holder_id && entry.holder_id != token->value;
+  });
+  if (has_other_reader) return std::nullopt;
+  const std::string prefix = format_kind_prefix(id, LockKind::kShared);
+  return std::vector{etcd::require_present(token_key),
+                     require_no_newer_key(prefix, etcd::get_prefix_end(prefix), result.revision)};
+}
+
+Result<bool> ClusterLocks::is_registration_live(const CallContext& context) {
+  std::shared_ptr<LockHolder> holder;
+  {
+    const MutexLock lock(mutex_);
+    holder = state_.holder;
+  }
+  if (holder && !holder->is_revoked) TRY(refresh_holder(*holder, context));
+  return holder && !holder->is_revoked;
+}
+
+void ClusterLocks::drop_token(const std::string& token_key) {
+  const MutexLock lock(mutex_);
+  if (!token_key.empty()) state_.dropped_keys.push_back(token_key);
+}
+
 void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context) {
   std::erase(lock_keys, nullptr);
   for (size_t index = lock_keys.size(); index-- > 0;) {
@@ -128,7 +175,12 @@ void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, cons
     if (held_lock && held_lock.mapped().reclaimed_key) lock_keys.push_back(std::move(held_lock.mapped().reclaimed_key));
   }
   etcd::Transaction deletion;
-  for (const auto& lock_key : lock_keys) deletion.on_success.emplace_back(etcd::Delete{lock_key->get_key()});
+  for (const auto& lock_key : lock_keys) {
+    deletion.on_success.emplace_back(etcd::Delete{lock_key->get_key()});
+    const std::string& token_key = lock_key->get_state().token_key;
+    if (!token_key.empty()) deletion.on_success.emplace_back(etcd::Delete{token_key});
+    drop_token(token_key);
+  }
   if (!lock_keys.empty()) std::ignore = etcd_.execute(deletion, context);
 }
 
@@ -228,8 +280,17 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(const KeyRequest& requ
             require_no_newer_key(etcd::get_prefix_end(own_prefix), etcd::get_prefix_end(prefix), checked_revision));
       }
     }
-    auto lock_key = std::make_unique<LockKey>(*this, LockKeyState{holder, key});
-    const auto result = TRY(etcd_.execute(transaction, context));
+    if (check && request.kind == LockKind::kExclusive)
+      add_token_deletions(request.inode_id, holder->id, transaction.on_success);
+    // The format version is known only after a first transaction, such as the registration.
+    const bool has_token = request.has_token && etcd_.get_format_version() >= kMinLockTokenFormatVersion;
+    const std::string token_key = has_token ? keys::format_lock_token(key) : "";
+    if (has_token) transaction.on_success.emplace_back(etcd::Put{token_key, holder->id});
+    auto lock_key =
+        std::make_unique<LockKey>(*this, LockKeyState{.holder = holder, .key = key, .token_key = token_key});
+    const auto reply = etcd_.execute(transaction, context);
+    if (!reply) drop_token(token_key);
+    const etcd::TransactionResult result = TRY(reply);
     lock_key->state_.creation_sequence = result.revision;
     if (result.succeeded) return lock_key;
 
@@ -289,15 +350,18 @@ Result<bool> ClusterLocks::has_key(const std::string& key, const CallContext& co
 }
 
 Status ClusterLocks::record_revocation(LockHolder& holder, const CallContext& context) {
+  if (holder.is_revoked) return {};
   const Status is_same_generation = etcd_.check_sequence(holder.create_revision, context);
   if (!has_error_code(is_same_generation, ErrorCode::kConflict)) TRY(is_same_generation);
+  // The restore may have hidden that the locks had already passed to other hosts.
+  const bool has_timed_out = is_same_generation || TRY(has_key(keys::format_lock_revocation(holder.id), context));
+  if (!has_timed_out) holder.is_lost_in_restore = true;  // First, for a thread that has seen `is_revoked`.
   if (holder.is_revoked.exchange(true)) return {};
-  if (is_same_generation) {
+  if (has_timed_out) {
     get_revocation_counter().Increment();
     spdlog::error("this host lost its file locks: its heartbeats did not reach etcd for {} ms",
                   LockReaper::kHolderTimeout.count());
   } else {
-    holder.is_lost_in_restore = true;
     spdlog::warn("the metadata was restored; this host reclaims its file locks");
   }
   return {};
@@ -309,12 +373,18 @@ Status ClusterLocks::reclaim_locks(const CallContext& context) {
   {
     const MutexLock lock(mutex_);
     for (const auto& [key, held_lock] : state_.held_locks) {
-      if (held_lock.holder->is_lost_in_restore) lost_locks[key] = {held_lock.inode_id, held_lock.range};
+      if (held_lock.holder->is_lost_in_restore)
+        lost_locks[key] = {.inode_id = held_lock.inode_id, .range = held_lock.range, .token_key = held_lock.token_key};
     }
   }
   for (const auto& [key, lost_lock] : lost_locks) {
     std::unique_ptr<LockKey> lock_key =
         TRY(create_key({lost_lock.inode_id, get_lock_kind(lost_lock.range), lost_lock.range}, std::nullopt, context));
+    if (lock_key && !lost_lock.token_key.empty()) {
+      // After the grace period another host may have had the lock.
+      const etcd::Put token{lost_lock.token_key, lock_key->get_holder()->id};
+      TRY(etcd_.execute({{etcd::require_present(keys::kLockGracePeriod)}, {token}}, context));
+    }
     const MutexLock lock(mutex_);
     const auto held_lock = state_.held_locks.find(key);
     if (!lock_key || held_lock == state_.held_locks.end()) continue;

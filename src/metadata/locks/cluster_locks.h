@@ -16,6 +16,8 @@ namespace sparsefs::metadata {
 
 // Below this format version, every lock between hosts covers the whole file.
 inline constexpr uint64_t kMinRangeLockFormatVersion = 3;
+// A mount of an earlier format version takes a lock without deleting the tokens of its former holders.
+inline constexpr uint64_t kMinLockTokenFormatVersion = 5;
 
 class ClusterLocks;
 
@@ -29,11 +31,14 @@ struct LockHolder {
   std::atomic<bool> is_lost_in_restore = false;  // Why it is revoked.
 };
 
+std::vector<etcd::Compare> require_live_holder(const LockHolder& holder);
+
 // What a handover carries of a LockKey.
 struct LockKeyState {
   std::shared_ptr<LockHolder> holder;
   std::string key;
   etcd::Sequence creation_sequence = 0;
+  std::string token_key;  // See keys::kLockTokens. Empty if it has no token.
 };
 
 // A lock on one range, or an entry in the queue for one. Destruction deletes the key in the background, and must
@@ -76,6 +81,7 @@ struct HeldLock {
   // Excludes other hosts in place of a key that a metadata restore has invalidated. No commit is conditional on it,
   // because the restore may have changed the file, or hidden that the lock had been revoked.
   std::unique_ptr<LockKey> reclaimed_key;
+  std::string token_key;  // That of the original key.
 };
 
 // What a handover carries of ClusterLocks.
@@ -111,11 +117,17 @@ class ClusterLocks {
   // `former_holder_id` is an earlier registration of this host, whose keys a metadata restore makes look newer.
   Result<bool> has_later_write_lock(InodeId id, etcd::Sequence sequence, const std::string& former_holder_id,
                                     const CallContext& context) EXCLUDES(mutex_);
+  // For an exclusive lock on `id` that is lost. Returns nothing if another holder has had an exclusive lock since, or
+  // has a shared one now. Otherwise returns conditions that hold for as long as that stays so.
+  Result<std::optional<std::vector<etcd::Compare>>> check_token(InodeId id, const std::string& token_key,
+                                                                const CallContext& context) EXCLUDES(mutex_);
+  // Deletes, in the background, a token that an earlier process of this host has left.
+  void drop_token(const std::string& token_key) EXCLUDES(mutex_);
   // Brings `holder.is_revoked` up to date.
   Status refresh_holder(LockHolder& holder, const CallContext& context);
   // Whether the result of a LockKey::get_key() still exists in etcd.
   Result<bool> has_key(const std::string& key, const CallContext& context);
-  // Deletes the keys that are not null. If etcd does not answer, that goes on in the background.
+  // Deletes the keys that are not null, and their tokens. If etcd does not answer, that goes on in the background.
   void release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context);
 
   // Sends a heartbeat when one is due, deletes dropped keys, and reclaims locks after a metadata restore. After a
@@ -132,6 +144,7 @@ class ClusterLocks {
     InodeId inode_id = 0;
     LockKind kind = LockKind::kShared;
     LockRange range;
+    bool has_token = false;
   };
 
   // The keys up to `revision` do not conflict with a request of `holder_id`.
@@ -145,6 +158,7 @@ class ClusterLocks {
   // Empty if the host is not registered.
   std::string get_holder_id() EXCLUDES(mutex_);
   uint64_t allocate_key_number() EXCLUDES(mutex_);
+  Result<bool> is_registration_live(const CallContext& context) EXCLUDES(mutex_);
   Result<std::unique_ptr<LockKey>> try_acquire_key(const KeyRequest& request, LockWait* wait,
                                                    const CallContext& context);
   // Joins the queue if the request must wait.

@@ -6,6 +6,10 @@
 
 namespace sparsefs::metadata {
 
+bool has_lock_on_other_file(std::span<const GuardLock> locks, const GuardLock& lock) {
+  return std::ranges::any_of(locks, [&](const GuardLock& other) { return other == lock && !is_own_file_lock(other); });
+}
+
 bool has_later_grant(std::span<const GuardLock> locks, std::span<const GuardLock> other_locks) {
   return std::ranges::any_of(locks, [&](const GuardLock& lock) {
     return !std::ranges::contains(other_locks, lock) && std::ranges::any_of(other_locks, [&](const GuardLock& other) {

@@ -31,6 +31,9 @@ inline GuardLock make_own_file_lock(GuardLock lock) {
 }
 inline bool is_own_file_lock(const GuardLock& lock) { return lock.name_hash == lock.inode_id; }
 
+// Whether `locks` has the grant of `lock` as a guard of other files than the locked one.
+bool has_lock_on_other_file(std::span<const GuardLock> locks, const GuardLock& lock);
+
 // Whether `locks` has a later grant of one of `other_locks`. Grants on two files of one name can be held together, so
 // such a grant counts only once the earlier one has ended.
 bool has_later_grant(std::span<const GuardLock> locks, std::span<const GuardLock> other_locks);

@@ -2,12 +2,31 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <set>
 
 #include "base/metrics.h"
 #include "metadata/locks/lock_keys.h"
 
 namespace sparsefs::metadata {
+
+namespace {
+
+std::chrono::seconds get_wall_seconds() {
+  return std::chrono::floor<std::chrono::seconds>(get_wall_time().time_since_epoch());
+}
+
+etcd::Put make_revocation_put(const std::string& holder_id) {
+  return {keys::format_lock_revocation(holder_id), std::to_string(get_wall_seconds().count())};
+}
+
+bool is_expired(const etcd::KeyValue& revocation) {
+  int64_t seconds = 0;
+  std::from_chars(revocation.value.data(), revocation.value.data() + revocation.value.size(), seconds);
+  return std::chrono::seconds(seconds) < get_wall_seconds() - LockReaper::kRevocationRetention;
+}
+
+}  // namespace
 
 Status LockReaper::run_pass(const CallContext& context) {
   std::vector<etcd::KeyValue> holders;
@@ -26,6 +45,37 @@ Status LockReaper::run_pass(const CallContext& context) {
       return status;
     }
   }
+  if (clock_.now() < next_collection_time_) return {};
+  next_collection_time_ = clock_.now() + kCollectionInterval;
+  return collect_revocations(context);
+}
+
+// A mount that stops cleanly unregisters, and leaves the tokens of its processes. Their holder gets its record here.
+Status LockReaper::collect_revocations(const CallContext& context) {
+  std::map<std::string, std::vector<std::string>> tokens_by_holder;
+  std::vector<etcd::Operation> writes;
+  const auto add_token = [&](const etcd::KeyValue& token) {
+    tokens_by_holder[token.value].push_back(token.key);
+    return Status();
+  };
+  const auto visit_holder = [&](const etcd::KeyValue& holder) {
+    tokens_by_holder.erase(holder.key.substr(keys::kLockHolders.size()));
+    return Status();
+  };
+  const auto visit_revocation = [&](const etcd::KeyValue& revocation) {
+    const auto tokens = tokens_by_holder.extract(revocation.key.substr(keys::kLockRevocations.size()));
+    if (!is_expired(revocation)) return Status();
+    if (tokens) {
+      for (const std::string& token_key : tokens.mapped()) writes.emplace_back(etcd::Delete{token_key});
+    }
+    writes.emplace_back(etcd::Delete{revocation.key});
+    return Status();
+  };
+  TRY(etcd_.scan(std::string(keys::kLockTokens), 0, add_token, context));
+  TRY(etcd_.scan(std::string(keys::kLockHolders), 0, visit_holder, context));
+  TRY(etcd_.scan(std::string(keys::kLockRevocations), 0, visit_revocation, context));
+  for (const auto& [holder_id, token_keys] : tokens_by_holder) writes.emplace_back(make_revocation_put(holder_id));
+  if (!writes.empty()) TRY(etcd_.execute_in_batches(writes, context));
   return {};
 }
 
@@ -40,8 +90,9 @@ Status LockReaper::remove_holder(const etcd::KeyValue& holder, const CallContext
   }
   const std::string holder_id = holder.key.substr(keys::kLockHolders.size());
   if (holder.value != keys::kRevokedHolderValue) {
-    const etcd::Transaction revocation{{etcd::require_mod_revision(holder.key, holder.mod_revision)},
-                                       {etcd::Put{holder.key, keys::kRevokedHolderValue}}};
+    const etcd::Transaction revocation{
+        {etcd::require_mod_revision(holder.key, holder.mod_revision)},
+        {etcd::Put{holder.key, keys::kRevokedHolderValue}, make_revocation_put(holder_id)}};
     if (!TRY(etcd_.execute(revocation, context)).succeeded) return {};
     revoked_count.Increment();
     spdlog::warn("releasing the file locks of {}: no heartbeat for {} ms", holder_id, kHolderTimeout.count());

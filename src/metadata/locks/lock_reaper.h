@@ -13,6 +13,10 @@ class LockReaper {
   static constexpr Duration kPassInterval = std::chrono::seconds(1);
   static constexpr Duration kHolderTimeout = std::chrono::seconds(20);
 
+  // How long the tokens and the revocation record of a former holder stay. This alone is measured by wall clocks.
+  static constexpr std::chrono::days kRevocationRetention{30};
+  static constexpr Duration kCollectionInterval = std::chrono::hours(1);
+
   LockReaper(etcd::KeyValueStore& etcd, Clock& clock) : etcd_(etcd), clock_(clock) {}
 
   // Call every kPassInterval.
@@ -20,9 +24,11 @@ class LockReaper {
 
  private:
   Status remove_holder(const etcd::KeyValue& holder, const CallContext& context);
+  Status collect_revocations(const CallContext& context);
 
   etcd::KeyValueStore& etcd_;
   Clock& clock_;
+  Deadline next_collection_time_;
   ExpiryDetector detector_{{.timeout = kHolderTimeout, .max_gap = 3 * kPassInterval}};
 };
 

@@ -53,11 +53,13 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     request.is_rewrite = is_rewrite(facts);
     request.replaces_only_rewrite = is_later_concurrent_save(facts);
     // A refusal would revoke the mappings of the other readers, and no host depends on another's table.
-    if (!request.is_draft && open.has_lock_requests && is_reader_table_name(state.last_name.name)) {
+    if (!request.is_draft && open.has_lock_requests &&
+        file_locks_.get_databases().choose_scope(*node) == LockScope::kReaderTable) {
       request.conflict = metadata::ConflictPolicy::kReplace;
       if (request.kind == metadata::CommitKind::kBackground) request.kind = metadata::CommitKind::kClose;
     }
-    if (!request.is_draft && open.file && file_locks_.get_databases().has_stale_reader_table(*node)) {
+    if (!request.is_draft && open.file &&
+        file_locks_.get_databases().has_stale_reader_table(*node, context.stop_token)) {
       auto error =
           make_error(ErrorCode::kStale, "inode {} is newer than this host's LMDB reader table", state.inode.id);
       open.file->refuse_commits(error.error());  // Also after the table's locks are released.

@@ -1,5 +1,7 @@
 #include "vfs/flush/discard_recorder.h"
 
+#include "vfs/flush/policy_rules.h"
+
 namespace sparsefs::vfs {
 namespace {
 
@@ -103,8 +105,8 @@ DiscardTable::DraftCallback DiscardRecorder::record_discard(ClosePhase phase, st
   }
   if (!death_time) entry.informed_processes = changes_.informed_processes;
   // LMDB syncs each transaction, and has aborted one whose sync a conflict refused.
-  const bool is_aborted_transaction =
-      changes_.has_conflict && !changes_.informed_processes.empty() && state.last_name.name.ends_with("mdb");
+  const bool is_aborted_transaction = changes_.has_conflict && !changes_.informed_processes.empty() &&
+                                      may_hold_lmdb_data(state.inode.policy, state.last_name.name);
   const bool loses_no_byte =
       (phase == ClosePhase::kCloseFailed && (changes_.is_unacknowledged || is_aborted_transaction)) ||
       (is_unsynced_close && file.size == 0 && file.committed_size == 0);

@@ -312,8 +312,8 @@ void FlushExecutor::resolve_failure() {
     MutexLock lock(mutex);
     const InodeState inode_state = shared.inodes.get_state(node);
     // The other processes of an LMDB database keep reading their mappings. Their commits would meet the same conflict.
-    const bool is_database_conflict =
-        discards.has_conflict() && inode_state.open.lock_key.empty() && inode_state.last_name.name.ends_with("mdb");
+    const bool is_database_conflict = discards.has_conflict() && inode_state.open.lock_key.empty() &&
+                                      may_hold_lmdb_data(inode_state.inode.policy, inode_state.last_name.name);
     const FlushActions actions = send_event(events::ResolutionBegan{
         .spares_unchanged_handles = discards.is_unacknowledged() || is_database_conflict, .time = time});
     if (find_action<actions::DiscardChanges>(actions) == nullptr) return;

@@ -2,6 +2,10 @@
 
 namespace sparsefs::vfs {
 
+bool may_hold_lmdb_data(const metadata::Policy& policy, std::string_view file_name) {
+  return policy.locks == metadata::LockPolicy::kLmdb || file_name.ends_with("mdb");
+}
+
 metadata::ConflictPolicy choose_conflict_policy(const metadata::Policy& policy, metadata::ConflictPolicy previous) {
   const metadata::ConflictPolicy current = policy.conflict.value_or(metadata::ConflictPolicy::kReplace);
   return current == metadata::ConflictPolicy::kReplace ? previous : current;

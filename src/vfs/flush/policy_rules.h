@@ -11,6 +11,9 @@ inline bool has_open_visibility(const metadata::Policy& policy) {
   return policy.visibility == metadata::VisibilityPolicy::kOpen;
 }
 
+// Whether a refused commit of the file is an aborted LMDB transaction, which must not fail the database's other users.
+bool may_hold_lmdb_data(const metadata::Policy& policy, std::string_view file_name);
+
 // The `conflict` of an open file. `previous` stays if the file has lost it, as by a move to another directory.
 metadata::ConflictPolicy choose_conflict_policy(const metadata::Policy& policy, metadata::ConflictPolicy previous);
 
@@ -19,7 +22,7 @@ struct ConflictFacts {
   bool is_append = false;        // The commit only adds bytes after its base, all written with O_APPEND.
   bool is_moved_append = false;  // See metadata::CommitRequest.
   bool is_under_range_lock = false;
-  bool may_have_concurrent_writer = false;  // See FileLocks.
+  bool may_have_concurrent_writer = false;  // See DatabaseLocks.
   bool was_emptied = false;                 // See overlay::FileState.
   bool is_truncating_creation = false;      // See InodeState::Open.
   bool has_unflushed_truncation = false;    // The same.

@@ -83,6 +83,11 @@ void InodeLockTable::set_guard_locks(KernelInode& node, std::vector<metadata::Gu
   if (open.file) open.guard_locks = std::move(locks);
 }
 
+void InodeLockTable::set_table_remote(KernelInode& node, bool is_remote) {
+  MutexLock lock(table_.mutex);
+  table_.access_state(node).open.is_table_remote = is_remote;
+}
+
 void InodeLockTable::record_table_init(KernelInode& node) {
   MutexLock lock(table_.mutex);
   table_.access_state(node).open.table_init_time = table_.clock.now();

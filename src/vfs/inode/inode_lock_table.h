@@ -31,6 +31,7 @@ class InodeLockTable {
   void clear_released_lock_key(KernelInode& node) EXCLUDES(table_.mutex);
   void set_guard_locks(KernelInode& node, std::vector<metadata::GuardLock> locks) EXCLUDES(table_.mutex);
   void record_table_init(KernelInode& node) EXCLUDES(table_.mutex);
+  void set_table_remote(KernelInode& node, bool is_remote) EXCLUDES(table_.mutex);
 
  private:
   InodeTableState& table_;

@@ -5,7 +5,9 @@
 
 namespace sparsefs::vfs {
 
-InodeTable::InodeTable(const Inode& root, const Options& options, Clock& clock) : table_{options.cache_timeout, clock} {
+InodeTable::InodeTable(const Inode& root, const Options& options, Clock& clock,
+                       std::function<uint64_t()> get_format_version)
+    : table_{options.cache_timeout, clock, std::move(get_format_version)} {
   MutexLock lock(table_.mutex);
   const KernelInodePointer node = table_.index.create_node(KernelInodeKind::kInode, root);
   table_.access_state(*node).lookup_count = UINT64_MAX;

@@ -14,7 +14,7 @@ class InodeTable {
   using FileFactory =
       std::function<std::shared_ptr<overlay::OpenFile>(const KernelInodePointer&, metadata::PinnedInode)>;
 
-  InodeTable(const Inode& root, const Options& options, Clock& clock);
+  InodeTable(const Inode& root, const Options& options, Clock& clock, std::function<uint64_t()> get_format_version);
 
   // Adds the directories that the kernel knows from a crashed process, and numbers later nodes from `first_node_id`.
   // Their lookup counts are unknown, so they are never removed. Must precede every other call.

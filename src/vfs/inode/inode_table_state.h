@@ -11,8 +11,9 @@ namespace sparsefs::vfs {
 struct InodeTableState {
   const Duration cache_timeout;
   Clock& clock;
-  std::atomic<uint64_t> change_count = 0;      // See InodeTable::get_change_count().
-  std::atomic<bool> can_replace_sizes = true;  // Whether the barrier helper reached its last file for that.
+  const std::function<uint64_t()> get_format_version;  // Makes no request.
+  std::atomic<uint64_t> change_count = 0;              // See InodeTable::get_change_count().
+  std::atomic<bool> can_replace_sizes = true;          // Whether the barrier helper reached its last file for that.
   Mutex mutex;
   ConditionVariable node_closed;
   NodeIndex index GUARDED_BY(mutex);

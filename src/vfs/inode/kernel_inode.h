@@ -67,6 +67,7 @@ struct InodeState {
     std::optional<InodeId> replacement_id;
     bool is_locked_after_removal = false;     // It has no name and no link from then on.
     SteadyClock::time_point table_init_time;  // Of an LMDB reader table: when a process of this host last built it.
+    bool is_table_remote = false;             // See LockChanger::check_table_not_remote().
     // The owner and group at the opens for writing, with every mode bit that one of them saw. If those differed in
     // owner or group, the uid is kNoUserId.
     std::optional<metadata::Permissions> writer_permissions;

@@ -37,7 +37,7 @@ EntryName NameBindings::get_commit_name(KernelInode& node) {
 InodeDescription NameBindings::lookup_name(const EntryName& name, const Inode& inode,
                                            SteadyClock::time_point fetch_time) {
   MutexLock lock(table_.mutex);
-  table_.index.apply_open_visibility(name, inode, fetch_time);
+  table_.index.apply_open_visibility(name, inode, fetch_time, table_.get_format_version());
   return table_.count_lookup(*table_.index.bind_name(name, inode, fetch_time));
 }
 
@@ -46,7 +46,7 @@ Result<InodeDescription> NameBindings::lookup_fetched_name(const EntryName& name
                                                            HandleSet::IdReservation* reservation) {
   MutexLock lock(table_.mutex);
   if (!is_valid()) return make_error(ErrorCode::kConflict, "this host changed the name during its lookup");
-  table_.index.apply_open_visibility(name, entry.inode, entry.fetch_time);
+  table_.index.apply_open_visibility(name, entry.inode, entry.fetch_time, table_.get_format_version());
   if (const KernelInodePointer open_node = table_.index.find_by_open_name(name)) {
     const InodeId open_id = table_.access_state(*open_node).inode.id;
     if (open_id != entry.open_inode_id && (!entry.inode || entry.inode->id != open_id)) {

@@ -71,12 +71,16 @@ KernelInodePointer NodeIndex::bind_name(const EntryName& name, const Inode& inod
 }
 
 void NodeIndex::apply_open_visibility(const EntryName& name, const std::optional<Inode>& inode,
-                                      SteadyClock::time_point fetch_time) {
+                                      SteadyClock::time_point fetch_time, uint64_t format_version) {
   // Each host has its own LMDB reader table. Its processes must share that, and one revision of its data file.
-  if (is_reader_table_name(name.name) || is_reader_table_name(name.name + "-lock")) return;
+  if (format_version < metadata::kMinLockPolicyFormatVersion &&
+      (is_reader_table_name(name.name) || is_reader_table_name(name.name + "-lock"))) {
+    return;
+  }
   const auto can_bypass = [&](KernelInode& node) {
     const InodeState& state = access_state(node);
-    return has_open_visibility(inode ? inode->policy : state.inode.policy) && state.open.file &&
+    const metadata::Policy& policy = inode ? inode->policy : state.inode.policy;
+    return has_open_visibility(policy) && policy.locks != metadata::LockPolicy::kLmdb && state.open.file &&
            !state.open.file->get_state().is_dirty;
   };
   const NameTable::Binding* binding = names_.find_binding(name);

@@ -34,7 +34,7 @@ class NodeIndex {
   // For files with `visibility=open`: makes `name` lead to `inode`, which is absent if it does not exist, and not to a
   // clean open node that is behind it.
   void apply_open_visibility(const EntryName& name, const std::optional<Inode>& inode,
-                             SteadyClock::time_point fetch_time);
+                             SteadyClock::time_point fetch_time, uint64_t format_version);
   // Takes newer attributes. The contents of an open file stay local.
   static void update_inode(KernelInode& node, const Inode& inode, SteadyClock::time_point fetch_time);
   void update_current_node(const Inode& inode, SteadyClock::time_point fetch_time);

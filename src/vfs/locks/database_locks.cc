@@ -1,5 +1,6 @@
 #include "vfs/locks/database_locks.h"
 
+#include "metadata/locks/lock_keys.h"
 #include "vfs/flush/death_rules.h"
 #include "vfs/process/ancestors.h"
 
@@ -7,6 +8,13 @@ namespace sparsefs::vfs {
 namespace {
 
 constexpr uint64_t kSqliteLockByteCount = 512;
+
+// LMDB gives its reader table no other name.
+bool may_be_reader_table(const InodeState& state) {
+  return state.last_name.name == "lock.mdb" || state.last_name.name.ends_with("-lock");
+}
+
+bool locks_first_byte_alone(const FileLock& lock) { return lock.last == 0; }
 
 EntryName make_reader_table_name(const EntryName& data_name) {
   return {data_name.parent, data_name.name == "data.mdb" ? "lock.mdb" : data_name.name + "-lock"};
@@ -69,7 +77,13 @@ DatabaseLocks::DatabaseLocks(const Environment& environment, LockedFileTable& ta
 
 LockScope DatabaseLocks::choose_scope(KernelInode& node) {
   if (session_.get_format_version() < metadata::kMinRangeLockFormatVersion) return LockScope::kWholeFile;
-  if (is_reader_table_name(inodes_.get_state(node).last_name.name)) return LockScope::kReaderTable;
+  const InodeState state = inodes_.get_state(node);
+  // Before that version the policy cannot be set, and other mounts choose by the name.
+  const bool has_local_table =
+      session_.get_format_version() < metadata::kMinLockPolicyFormatVersion
+          ? is_reader_table_name(state.last_name.name)
+          : state.inode.policy.locks == metadata::LockPolicy::kLmdb && may_be_reader_table(state);
+  if (has_local_table) return LockScope::kReaderTable;
   return LockScope::kByteRange;  // Until needs_whole_file() holds for a request.
 }
 
@@ -80,13 +94,27 @@ Result<LockScope> DatabaseLocks::widen_scope(LockScope scope, FileHandle& handle
                                                                                          : scope;
 }
 
+bool DatabaseLocks::is_table_lock(KernelInode& node, const FileLock& request) {
+  return request.mode && locks_first_byte_alone(request) && may_be_reader_table(inodes_.get_state(node));
+}
+
+bool DatabaseLocks::is_reader_table(const LockedFile& file) {
+  if (file.scope == LockScope::kReaderTable) return true;
+  // LMDB's read lock lasts for as long as the database is open.
+  const auto is_read_lock = [](const FileLock& lock) {
+    return lock.mode == LockMode::kShared && locks_first_byte_alone(lock);
+  };
+  return std::ranges::any_of(file.locks.list_locks(), is_read_lock) &&
+         may_be_reader_table(inodes_.get_state(**file.nodes.begin()));
+}
+
 bool DatabaseLocks::has_revoked_mapper(LockedFile& file) {
   MutexLock lock(table_.mutex);
+  const bool is_table = is_reader_table(file);
   return std::ranges::any_of(file.locks.list_locks(), [&](const FileLock& held_lock) {
     const auto* handle = static_cast<const FileHandle*>(held_lock.handle);  // Null from its release on.
     if (handle == nullptr || !handle->has_taken_range_lock() || handle->check_usable()) return false;
-    const std::string name = inodes_.get_state(*handle->get_node()).last_name.name;
-    return name.ends_with("-shm") || is_reader_table_name(name);
+    return inodes_.get_state(*handle->get_node()).last_name.name.ends_with("-shm") || is_table;
   });
 }
 
@@ -97,15 +125,15 @@ bool DatabaseLocks::may_have_concurrent_writer(KernelInode& node, const std::sto
     MutexLock lock(table_.mutex);
     const auto own_id = table_.index.file_ids.find(node.get_id());
     for (const auto& [id, file] : table_.index.files) {
-      const bool is_reader_table = file->scope == LockScope::kReaderTable;
+      const bool is_table = is_reader_table(*file);
       const bool is_fenced = std::ranges::contains(file->fenced_nodes, &node, &KernelInodePointer::get);
       if (is_fenced && file->had_several_fenced_nodes) return true;
-      if (own_id != table_.index.file_ids.end() && own_id->second == id && (is_reader_table || file->had_write_range)) {
+      if (own_id != table_.index.file_ids.end() && own_id->second == id && (is_table || file->had_write_range)) {
         return file->had_write_range;
       }
-      if (!is_reader_table && !file->had_write_range) continue;
+      if (!is_table && !file->had_write_range) continue;
       for (const FileLock& held_lock : file->locks.list_locks()) {
-        if (is_reader_table) table_holder_ids.insert(held_lock.process_id);
+        if (is_table) table_holder_ids.insert(held_lock.process_id);
         if (file->had_write_range && held_lock.mode == LockMode::kExclusive)
           range_holder_ids.insert(held_lock.process_id);
       }
@@ -130,21 +158,26 @@ bool DatabaseLocks::may_be_opened_by(KernelInode& node, const std::set<ProcessId
   return opener_ids.contains(kUnknownProcess);
 }
 
-bool DatabaseLocks::has_stale_reader_table(KernelInode& node) {
+bool DatabaseLocks::has_stale_reader_table(KernelInode& node, const std::stop_token& stop_token) {
   std::set<KernelInodePointer> table_nodes;
   {
     MutexLock lock(table_.mutex);
     for (const auto& [id, file] : table_.index.files) {
-      if (file->scope != LockScope::kReaderTable || file->locks.list_locks().empty() || is_building_table(file->locks))
-        continue;
-      table_nodes.insert(file->nodes.begin(), file->nodes.end());
+      if (!is_reader_table(*file) || file->locks.list_locks().empty() || is_building_table(file->locks)) continue;
+      const auto is_holder = [&locks = file->locks](const FileHandle& handle) {
+        return std::ranges::contains(locks.list_locks(), &handle, &FileLock::handle);
+      };
+      // With `visibility=open`, a refused request may have come through another revision of the table.
+      for (const KernelInodePointer& table_node : file->nodes) {
+        if (table_node->get_handles().has_handle(is_holder)) table_nodes.insert(table_node);
+      }
     }
   }
   return std::ranges::any_of(table_nodes, [&](const KernelInodePointer& table_node) {
     const InodeState data = inodes_.get_state(node);
     const InodeState table = inodes_.get_state(*table_node);
     return table.last_name == make_reader_table_name(data.last_name) &&
-           table.open.table_init_time < data.foreign_base_time;
+           table.open.table_init_time < data.foreign_base_time && may_be_lmdb_data_file(data, stop_token);
   });
 }
 
@@ -180,22 +213,37 @@ Result<LockKeyPointer> DatabaseLocks::try_reacquire_key(const DatabaseLock& data
   LockKeyPointer key =
       TRY(cluster_locks_.try_acquire(database_lock.inode_id, {LockMode::kExclusive}, nullptr, context));
   if (!key) return nullptr;
-  const Result<Inode> database = directory_tree_.get_inode(database_lock.inode_id, context);
-  if (has_error_code(database, ErrorCode::kNotFound)) return nullptr;
-  const metadata::Head head = TRY(database).head;
-  for (const KernelInodePointer& node : database_lock.nodes) {
-    // Compaction replaces the revision and keeps the sequence.
-    const metadata::Head base = inodes_.get_inode(*node).head;
-    if (base.sequence != head.sequence && base.revision != head.revision) return nullptr;
-  }
+  const Result<bool> has_head = has_database_head(database_lock, context);
+  if (has_error_code(has_head, ErrorCode::kNotFound) || !TRY(has_head)) return nullptr;
   return key;
 }
 
-Status DatabaseLocks::check_database_lock(const EntryName& name, const Caller& caller, const CallContext& context) {
+Result<bool> DatabaseLocks::has_database_head(const DatabaseLock& database_lock, const CallContext& context) {
+  const metadata::Head head = TRY(directory_tree_.get_inode(database_lock.inode_id, context)).head;
+  return std::ranges::all_of(database_lock.nodes, [&](const KernelInodePointer& node) {
+    // Compaction replaces the revision and keeps the sequence.
+    const metadata::Head base = inodes_.get_inode(*node).head;
+    return base.sequence == head.sequence || base.revision == head.revision;
+  });
+}
+
+// SQLite unlinks a log once it has copied it to the database, whose commit the lost lock refuses.
+Result<std::vector<etcd::Compare>> DatabaseLocks::check_database_lock(const EntryName& name, const Caller& caller,
+                                                                      const CallContext& context) {
   const std::optional<DatabaseLock> database_lock = find_database_lock(name);
   if (!database_lock || !TRY(is_lost(*database_lock, context)) ||
       !database_lock->holder_ids.contains(processes_.get_process_status(caller.thread_id).id)) {
     return {};
+  }
+  const bool has_uncommitted_changes = std::ranges::any_of(database_lock->nodes, [&](const KernelInodePointer& node) {
+    const auto file = inodes_.get_file(*node);
+    return (file && file->get_state().is_dirty) || node->get_handles().has_handle(&FileHandle::has_lost_changes);
+  });
+  const Result<bool> has_head = has_database_head(*database_lock, context);
+  if (has_error_code(has_head, ErrorCode::kNotFound) || (TRY(has_head) && !has_uncommitted_changes)) {
+    const std::string token_key = metadata::keys::format_lock_token(database_lock->key);
+    if (auto conditions = TRY(cluster_locks_.check_token(database_lock->inode_id, token_key, context)))
+      return *std::move(conditions);
   }
   return make_error(ErrorCode::kStale, "this host has lost its lock on the database in inode {}",
                     database_lock->inode_id);

@@ -87,7 +87,7 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
                                                          const Caller& caller) {
   KernelInode& node = *handle.get_node();
   if (LockedFilePointer file = table_.find_file(node)) {
-    const std::optional<FileLock> conflict = table_.get_locks(*file).find_conflict(request);
+    const std::optional<FileLock> conflict = find_lasting_conflict(*file, request);
     table_.remove_if_unused(std::move(file));
     if (conflict) return conflict;
   }
@@ -102,7 +102,7 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
 }
 
 void FileLocks::add_handle(FileHandle& handle) {
-  if (!is_open_for_writing(handle.get_open_flags())) return guard_locks_.add_read_only_handle(handle);
+  if (!is_open_for_writing(handle.get_open_flags())) return guard_locks_.record_read(handle);
   if (const std::optional<ProcessTime> grant_time = guard_locks_.add_writable_handle(handle)) {
     committer_.get_discards().record_lock_holder(inodes_.get_inode(*handle.get_node()).id,
                                                  handle.get_opener().thread_id, *grant_time);
@@ -111,6 +111,25 @@ void FileLocks::add_handle(FileHandle& handle) {
   if (!file) return;
   changer_.fence_opened_node(*file, handle.get_node());
   table_.remove_if_unused(std::move(file));
+}
+
+Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status,
+                                   Status close_status) {
+  if (handle.is_mappable() && handle.has_accessed() && !committer_.has_written(handle))
+    guard_locks_.record_read(handle);
+  return releaser_.close_descriptor(handle, caller, closer_status, std::move(close_status));
+}
+
+std::optional<FileLock> FileLocks::find_lasting_conflict(LockedFile& file, const FileLock& request) {
+  const Deadline deadline = make_deadline(options_.release_timeout);
+  MutexLock lock(table_.mutex);
+  while (true) {
+    const std::optional<FileLock> conflict = file.locks.find_conflict(request);
+    if (!conflict || !file.may_be_released_soon(*conflict) || SteadyClock::now() >= deadline) return conflict;
+    // The close by another process, such as a forked child, ends no POSIX lock.
+    if (conflict->handle != nullptr && !file.closed_handles.at(conflict->handle).has_description_lock) return conflict;
+    table_.lock_released.wait_until(table_.mutex, deadline);
+  }
 }
 
 Status FileLocks::retry_until_granted(LockedFile& file, LockAttempt& attempt) {
@@ -152,7 +171,7 @@ Status FileLocks::pause_after_conflict(LockedFile& file, const LockAttempt& atte
   const FileLock& request = attempt.request;
   while (const std::optional<FileLock> conflict = file.locks.find_conflict(request)) {
     if (attempt.wait == nullptr) {
-      if (conflict->handle != nullptr && !file.closed_handles.contains(conflict->handle)) {
+      if (!file.may_be_released_soon(*conflict)) {
         return make_error(ErrorCode::kWouldBlock, "process {} holds a conflicting lock", conflict->process_id);
       }
       table_.lock_released.wait_until(table_.mutex, make_deadline(pause));

@@ -23,9 +23,7 @@ class FileLocks {
   // Must follow FileCommitter::add_handle(): the changes through a new handle of a locked file depend on that lock.
   void add_handle(FileHandle& handle) EXCLUDES(table_.mutex);
   // FLUSH, after FileCommitter's `close_status`: releases the caller's record locks. Returns the result of the close.
-  Status close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status, Status close_status) {
-    return releaser_.close_descriptor(handle, caller, closer_status, std::move(close_status));
-  }
+  Status close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status, Status close_status);
   // RELEASE: releases the locks that were taken through `handle`, and calls FileCommitter::release_handle().
   void release_handle(FileHandle& handle) { releaser_.release_handle(handle); }
   // Whether no call is running, and no release is left to the background.
@@ -36,6 +34,8 @@ class FileLocks {
   GuardLockTable& get_guard_locks() { return guard_locks_; }
 
  private:
+  // close() returns before the RELEASE that ends an OFD lock, so this waits up to `release_timeout` for it.
+  std::optional<FileLock> find_lasting_conflict(LockedFile& file, const FileLock& request) EXCLUDES(table_.mutex);
   Status retry_until_granted(LockedFile& file, LockAttempt& attempt) EXCLUDES(table_.mutex);
   Status pause_after_conflict(LockedFile& file, const LockAttempt& attempt, Duration pause) EXCLUDES(table_.mutex);
   void leave_queue(metadata::LockWait& wait);

@@ -25,6 +25,7 @@ class GrantDirectory {
     std::set<ProcessId> process_ids;
     uint64_t device = 0;                  // The st_dev of the holders' descriptors.
     LockOwnerId owner_id = kNoLockOwner;  // Unless several owners have shared the grant.
+    std::string token_key;
   };
 
   // With an empty `path`, nothing is stored.

@@ -1,5 +1,8 @@
 #include "vfs/locks/lock_changer.h"
 
+#include <spdlog/spdlog.h>
+
+#include "metadata/records.h"
 #include "vfs/flush/policy_rules.h"
 #include "vfs/io_error.h"
 
@@ -70,6 +73,7 @@ Result<bool> LockChanger::try_change(LockedFile& file, LockAttempt& attempt) {
   Status flushed;
   Status earlier_writes;
   if (previous_locks.releases_exclusive_lock(request)) {
+    guard_locks_.record_unlocking_thread(file.inode_id, attempt.caller.thread_id);
     if (!committer_.has_only_foreign_edit(attempt.handle, attempt.caller)) {
       flushed = flush_changes(attempt.handle, attempt.caller);
     }
@@ -80,7 +84,7 @@ Result<bool> LockChanger::try_change(LockedFile& file, LockAttempt& attempt) {
           file.inode_id, attempt.caller.thread_id, table_.get_lock_time(file), committer_.has_written(attempt.handle));
     }
   }
-  if (file.scope == LockScope::kReaderTable && is_building_table(previous_locks)) {
+  if (is_building_table(previous_locks)) {
     inodes_.get_locks().record_table_init(*attempt.handle.get_node());
   }
   apply_change(file, {request}, !flushed);
@@ -99,9 +103,14 @@ Result<bool> LockChanger::try_lock_in_cluster(LockedFile& file, LockAttempt& att
   const FileLock& request = attempt.request;
   const LockScope scope = TRY(
       convert_io_result(DatabaseLocks::widen_scope(file.scope, attempt.handle, request, attempt.caller.stop_token)));
+  KernelInode& node = *attempt.handle.get_node();
+  const bool is_table_lock = databases_.is_table_lock(node, request);
+  if (is_table_lock && request.mode == LockMode::kShared) TRY(check_table_not_remote(node));
   Result<bool> is_granted = try_extend_grant(file, attempt, locks.get_cluster_range(request, scope));
+  if (is_table_lock && request.mode == LockMode::kExclusive && is_granted)
+    inodes_.get_locks().set_table_remote(node, !*is_granted);
   // A connection locks the database only once, so no later call would show it the writes to another kernel inode.
-  if (is_granted.value_or(false) && scope == LockScope::kSingleHost &&
+  if (is_granted.value_or(false) && (scope == LockScope::kSingleHost || is_table_lock) &&
       has_open_visibility(inodes_.get_inode(*attempt.handle.get_node()).policy) &&
       !inodes_.get_locks().try_make_current(attempt.handle.get_node())) {
     is_granted = make_error(ErrorCode::kStale, "this host has opened the database in inode {} again", file.inode_id);
@@ -113,6 +122,18 @@ Result<bool> LockChanger::try_lock_in_cluster(LockedFile& file, LockAttempt& att
   MutexLock lock(table_.mutex);
   file.scope = scope;
   return true;
+}
+
+// LMDB takes a refused write lock for a table in shared memory, and joins it under a read lock. Its mutex would then
+// admit a writer on each host.
+Status LockChanger::check_table_not_remote(KernelInode& node) {
+  const InodeState state = inodes_.get_state(node);
+  if (!state.open.is_table_remote || node.is_locked()) return {};
+  spdlog::warn(
+      "refused a lock on {} (inode {}): another host has this LMDB database open. To share it, close it everywhere and "
+      "run `sparsefs policy set DIRECTORY locks=lmdb`",
+      metadata::quote_name(state.last_name.name), state.inode.id);
+  return make_error(ErrorCode::kUnsupported, "another host uses the reader table in inode {}", state.inode.id);
 }
 
 Result<bool> LockChanger::try_extend_grant(LockedFile& file, LockAttempt& attempt, const LockRange& range) {
@@ -145,7 +166,9 @@ Result<bool> LockChanger::try_extend_grant(LockedFile& file, LockAttempt& attemp
   }
   const InodeState state = inodes_.get_state(*node);
   const InodeState::Open& open = state.open;
-  if (!open.lock_key.empty() && open.lock_key != file.fencing_key && open.file->get_state().is_dirty) {
+  // A file that this handle has emptied, as a shell does with its lock file, has nothing left of an earlier holder.
+  if (!open.lock_key.empty() && open.lock_key != file.fencing_key && has_changes(open) &&
+      (open.file->get_state().size > 0 || !committer_.has_written(attempt.handle))) {
     return make_error(ErrorCode::kStale, "inode {} has changes that were made under an earlier lock", file.inode_id);
   }
   // Another node of the file may have committed under this grant.

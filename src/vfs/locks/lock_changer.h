@@ -42,6 +42,8 @@ class LockChanger {
   // Gets the key that the attempt needs. `locks` are those of the file after it. Returns false on a conflict.
   Result<bool> try_lock_in_cluster(LockedFile& file, LockAttempt& attempt, const LocalLocks& locks)
       REQUIRES(file.change_mutex) EXCLUDES(table_.mutex);
+  // Fails with kUnsupported if the last write lock on byte 0 of a reader table has met another host's lock.
+  Status check_table_not_remote(KernelInode& node);
   // `range` is the one that the request needs in the cluster.
   Result<bool> try_extend_grant(LockedFile& file, LockAttempt& attempt, const LockRange& range)
       REQUIRES(file.change_mutex);

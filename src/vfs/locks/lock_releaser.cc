@@ -98,6 +98,11 @@ void LockReleaser::record_close(LockedFile& file, FileHandle& handle, const Call
   closed_handle.outcome = close.outcome;
   closed_handle.had_killed_process |= close.had_killed_process;
   closed_handle.was_file_clean = is_file_clean;
+  closed_handle.has_description_lock |= std::ranges::any_of(file.locks.list_locks(), [&](const FileLock& held_lock) {
+    return held_lock.handle == &handle && held_lock.family == LockFamily::kRecord &&
+           held_lock.owner != caller.lock_owner &&
+           (held_lock.process_id == process.id || process.id == kUnknownProcess);
+  });
   std::set<ProcessId>& mapper_ids = closed_handle.mapper_ids;
   // No close removes kUnknownProcess.
   if (may_be_mapped) mapper_ids.insert(mapper_ids.size() < kMaxMapperCount ? process.id : kUnknownProcess);
@@ -118,7 +123,7 @@ void LockReleaser::release_handle(FileHandle& handle) {
   ClosedHandle closed_handle;  // The kernel sends no FLUSH after a failed page writeback.
   {
     MutexLock lock(table_.mutex);
-    if (const auto closed = file->closed_handles.extract(&handle)) closed_handle = closed.mapped();
+    closed_handle = file->closed_handles[&handle];
   }
   // close() returns before RELEASE. Unless a mapping has kept the handle, later changes were not made under its lock.
   const bool is_unused = closed_handle.was_file_clean && closed_handle.mapper_ids.empty() && !handle.is_active() &&
@@ -141,16 +146,24 @@ void LockReleaser::release_handle(FileHandle& handle) {
     if (!is_flushed) outcome = CloseOutcome::kFailed;
   }
   if (std::ranges::none_of(locks.list_locks(), is_selected)) {
+    forget_closed_handle(*file, handle);
     table_.remove_if_unused(std::move(file));
     return committer_.release_handle(handle);
   }
   const auto lock_time = table_.get_lock_time(*file);
+  LockedFile& locked_file = *file;  // `release_locks` keeps it.
   std::function<void()> release_locks = detach_locks(std::move(file), handle, is_selected, outcome);
+  forget_closed_handle(locked_file, handle);
   committer_.release_handle(handle);
   // The lock may protect other files, whose commits on behalf of a killed process must precede the next holder's.
   if (closed_handle.had_killed_process || !other_nodes.empty())
     return committer_.run_after_all_tasks(lock_time, std::move(release_locks));
   committer_.run_after_pending_tasks(*node, std::move(release_locks));
+}
+
+void LockReleaser::forget_closed_handle(LockedFile& file, const FileHandle& handle) {
+  MutexLock lock(table_.mutex);
+  file.closed_handles.erase(&handle);
 }
 
 Status LockReleaser::flush_database_log(KernelInode& database, const std::string& suffix, const Caller& caller) {

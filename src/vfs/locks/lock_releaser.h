@@ -18,6 +18,8 @@ class LockReleaser {
   // For the FLUSH of a `handle` that holds a lock. `close` has the facts of this FLUSH alone.
   void record_close(LockedFile& file, FileHandle& handle, const Caller& caller, const ProcessStatus& process,
                     const ClosedHandle& close) EXCLUDES(table_.mutex);
+  // Call once `handle` has no lock: until then, a conflicting request must see that it is closed.
+  void forget_closed_handle(LockedFile& file, const FileHandle& handle) EXCLUDES(table_.mutex);
   // Whether the process behind a FLUSH of `handle` may keep it open by a mapping.
   bool may_keep_mapping(FileHandle& handle, const Caller& caller, const ProcessStatus& process);
   // For a close that releases a writer's lock on a SQLite database. An exec closes that before its log or journal.

@@ -25,6 +25,8 @@ struct ClosedHandle {
   // inherits such a mapping earlier also inherits the descriptor, and closes it itself. The default is for a
   // handle whose close sent no FLUSH.
   std::set<ProcessId> mapper_ids{kUnknownProcess};
+  // A process has closed it, and its record lock stayed. So that is an OFD lock, which ends at the RELEASE.
+  bool has_description_lock = false;
 };
 
 struct LockedFile {
@@ -48,6 +50,11 @@ struct LockedFile {
   bool had_several_fenced_nodes = false;  // Since the grant became exclusive.
   // Since when `locks` has not been empty. A commit that began earlier has no change that was made under them.
   SteadyClock::time_point lock_time;
+
+  // Whether the release of `lock` has begun, or its handle has been closed.
+  bool may_be_released_soon(const FileLock& lock) const {
+    return lock.handle == nullptr || closed_handles.contains(lock.handle);
+  }
 
   std::set<KernelInodePointer> list_all_nodes() const {
     std::set<KernelInodePointer> all_nodes = nodes;

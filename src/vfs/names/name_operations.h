@@ -25,10 +25,11 @@ class NameOperations {
   // open(2) with O_CREAT, up to the handle.
   Result<OpenedFile> create_or_open_file(const EntryName& name, uint32_t mode, int open_flags, const Caller& caller);
   Result<InodeDescription> link_entry(KernelInode& node, const EntryName& name, const Caller& caller);
-  // Fails with kStale if a later holder of one of `held_locks` has written the file.
+  // These three fail with kStale if a later holder of one of the caller's locks has written an inode that loses its
+  // name, and as NameFence describes.
   Status unlink_entry(const EntryName& name, const Caller& caller, std::span<const metadata::GuardLock> held_locks);
   Status remove_directory(const EntryName& name, const Caller& caller);
-  // Fails with kStale if a later holder of one of `held_locks` has written either file.
+
   Status rename_entry(const EntryName& source, const EntryName& target, metadata::RenameMode mode, const Caller& caller,
                       std::span<const metadata::GuardLock> held_locks);
 
@@ -47,6 +48,7 @@ class NameOperations {
   Clock& clock_;
   metadata::Namespace& directory_tree_;
   metadata::Session& session_;
+  metadata::ClusterLocks& cluster_locks_;
   ProcessInspector& processes_;
   InodeTable& inodes_;
   NameLocks& name_locks_;

@@ -250,6 +250,7 @@ def test_missing_fuse_device_is_named():
         (["cluster", "up", "--dir=D", "--meta=0"], 1, "--meta 0"),
         (["cluster", "up", "--dir=D", "--set=cache.sise=1GiB"], 1, "cache.sise: unknown key"),
         (["cluster", "up", "--dir=D", "--stores=0"], 1, "--stores 0"),
+        (["check-config", "--config=/dev/null", "--set=mount.exact_lock_ranges=true"], 1, "sparsefs merge"),
         (["check-config", "--config=/dev/null", "--set=cache.size=64"], 1, "cache.size: '64' needs a unit"),
         (["check-config", "--config=/dev/null", "--set=metrics.listen_address=9100"], 1, "metrics.listen_address"),
         (["check-config", "--config=/dev/null", '--set=deploy.meta_hosts=["a"]'], 1, "deploy.store_hosts"),

@@ -213,10 +213,24 @@ def test_former_holder_cannot_replace_the_file_that_the_next_holder_has_locked(t
             wait_for_lock(lock_file)
         for statements in (REPLACE, "os.unlink(path)", "os.rename(path, path + '~')"):
             holder.run_statements(statements, errno.ESTALE)
-        holder.run_statements("os.rename(path + '.tmp', path + '.rejected')")
+        holder.run_statements("open(path + '.tmp', 'w').write('own'); os.rename(path + '.tmp', path + '.rejected')")
+        fcntl.flock(lock_file, fcntl.LOCK_UN)
+    holder.run_statements(REPLACE, errno.ESTALE)  # The other holder may have acted on what it has read.
+    testbed.assert_head(b"first")
+    holder.run_statements("os.close(lock)", errno.ENOTCONN if has_crash else None)
+    holder.run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}")
+    holder.run_statements(REPLACE)
+
+
+def test_former_holder_cannot_rename_while_another_host_has_a_shared_lock(testbed):
+    holder = lose_lock(testbed, "lock")
+    with (testbed.remote / "lock").open("rb") as lock_file:
+        wait_until(lambda: try_lock(fcntl.flock, lock_file, fcntl.LOCK_SH), "the lock", timeout=LOCK_TIMEOUT_SECONDS)
+        holder.run_statements(REPLACE, errno.ESTALE)
         testbed.assert_head(b"first")
         fcntl.flock(lock_file, fcntl.LOCK_UN)
-    holder.run_statements(REPLACE)
+    holder.run_statements(REPLACE)  # No host has had the write lock.
+    testbed.assert_head(b"")
 
 
 def test_former_holder_cannot_replace_a_first_save_that_a_rename_has_published(testbed):
@@ -247,13 +261,13 @@ def test_former_holder_cannot_move_a_directory_or_symlink_of_the_next_holder(tes
     (testbed.remote / "renamed_directory").chmod(0o750)
     statements = [f"os.rename('{kind}_directory', 'old_{kind}')" for kind in ("renamed", "created")]
     statements += ["os.replace('stale_link', 'renamed_link')", "os.unlink('created_link')"]
-    holder.run_statements("os.symlink('lock', 'stale_link'); os.rename('unrelated', 'moved')")
+    statements += ["os.rename('unrelated', 'moved')"]  # The next holder may have saved files in it.
+    holder.run_statements("os.symlink('lock', 'stale_link')")
     for statement in statements:
         holder.run_statements(statement, errno.ESTALE)
     holder.run_statements(f"lock = os.open(lock_path, os.O_RDONLY); {LOCK}").run_statements("; ".join(statements))
 
 
-@mark_lost_update("a directory has only the locks of its creation or last rename")
 def test_former_holder_cannot_move_a_directory_in_which_the_next_holder_has_saved(testbed):
     (testbed.remote / "checkpoint/shard").mkdir(parents=True)
     holder = lose_lock(testbed, "lock").run_statements("os.chdir(os.path.dirname(path))")
@@ -263,7 +277,6 @@ def test_former_holder_cannot_move_a_directory_in_which_the_next_holder_has_save
     holder.run_statements("os.rename('checkpoint', 'old')", errno.ESTALE)
 
 
-@mark_lost_update("the rename of a regular file and rmdir neither record nor check the caller's locks")
 @pytest.mark.parametrize("statements", [REPLACE, "os.rmdir(path + '.directory')"], ids=["rename", "rmdir"])
 def test_former_holder_cannot_remove_a_staged_file_or_an_empty_directory_of_the_next_holder(testbed, statements):
     (testbed.remote / "staged").write_bytes(b"later")
@@ -286,7 +299,6 @@ def test_holder_replaces_its_locked_file_just_after_a_metadata_restore(testbed, 
     testbed.assert_head(b"")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a race: the key from between the restores looks like another host's")
 def test_holder_renames_its_locked_file_just_after_a_second_metadata_restore(testbed, tmp_path):
     testbed.is_cluster_reusable = False
     holder = Job(testbed).run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}")
@@ -299,7 +311,6 @@ def test_holder_renames_its_locked_file_just_after_a_second_metadata_restore(tes
     )
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a race: the next holder has not reclaimed its lock yet")
 def test_former_holder_cannot_replace_a_locked_file_just_after_the_loss_of_etcd(testbed, tmp_path):
     testbed.is_cluster_reusable = False
     (testbed.remote / "staged").write_bytes(b"stale")
@@ -359,7 +370,6 @@ def test_completed_save_of_a_former_holder_does_not_refuse_the_next_holder(testb
     testbed.assert_head(b"later")
 
 
-@mark_lost_update("a new grant on the host ends the lost one")
 def test_lock_request_of_a_child_leaves_the_lost_lock_of_its_parent(testbed):
     holder = lose_lock(testbed, "lock")
     update_under_lock(testbed.remote, "lock")
@@ -408,7 +418,6 @@ def test_former_holder_saves_under_the_new_lock_of_another_thread(testbed, lock_
     testbed.assert_head(expected)
 
 
-@mark_lost_update("a new grant on the host ends the lost one")
 def test_former_holder_cannot_commit_after_a_next_holder_on_its_host(testbed):
     holder = lose_lock(testbed)
     update_under_lock(testbed.local)
@@ -424,7 +433,6 @@ def test_idle_open_leaves_the_lost_lock_on_an_open_file(testbed):
     holder.run_statements("os.write(fd, b'stale'); os.fsync(fd)", errno.ESTALE)
 
 
-@mark_lost_update("a request removes the lost lock from the locked file before its outcome is known")
 def test_failed_lock_request_leaves_the_lost_lock_on_an_open_file(testbed):
     holder = lose_lock(testbed)
     holder.run_statements("fd = os.open(path, os.O_RDWR)")
@@ -435,7 +443,6 @@ def test_failed_lock_request_leaves_the_lost_lock_on_an_open_file(testbed):
         holder.run_statements("os.write(fd, b'stale'); os.fsync(fd)", errno.ESTALE)
 
 
-@mark_lost_update("a rename has only the locks of its own thread")
 def test_former_holder_cannot_rename_in_another_thread(testbed):
     holder = lose_lock(testbed)
     update_under_lock(testbed.remote)
@@ -501,7 +508,7 @@ def test_unlock_of_a_lost_lock_does_not_cover_the_earlier_writes(testbed, lock_n
     testbed.assert_head(b"later")
 
 
-@mark_lost_update("a new grant on the host ends the lost one")
+@mark_lost_update("a job that writes first and locks only for its fsync sends the same requests")
 def test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_former_holder(testbed):
     holder = lose_lock(testbed, "lock")
     holder.run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'stale')")

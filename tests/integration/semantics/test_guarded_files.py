@@ -127,7 +127,6 @@ def test_holders_that_unlock_before_their_close_update_in_turn(testbed):
     testbed.assert_head(b"0++++", "counter")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open with O_RDWR may only write")
 def test_next_holder_that_has_read_through_a_writable_open_keeps_a_late_commit(testbed):
     create_files(testbed)
     file = unlock_before_close(testbed)
@@ -136,6 +135,17 @@ def test_next_holder_that_has_read_through_a_writable_open_keeps_a_late_commit(t
             source.read()
         file.close()
         get_errno(replace_counter, testbed.remote, b"x")
+    testbed.assert_head(b"1", "counter")
+
+
+def test_next_holder_that_keeps_its_writable_reader_open_keeps_a_late_commit(testbed):
+    create_files(testbed)
+    file = unlock_before_close(testbed)
+    with hold_lock(testbed.remote), (testbed.remote / "counter").open("r+b") as source:
+        source.read()
+        file.close()
+        with expect_errno(errno.ESTALE):
+            replace_counter(testbed.remote, b"x")
     testbed.assert_head(b"1", "counter")
 
 
@@ -311,8 +321,7 @@ def test_lock_guards_a_file_that_a_pool_opens(testbed):
     assert (testbed.remote / "counter").read_bytes() == b"2"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a waiter has a descriptor of the lock file too")
-def test_lock_guards_the_files_of_a_job_whose_launcher_has_exited(testbed):
+def start_detached_holder(testbed):
     create_files(testbed)
     job = Job(testbed, "lock").run_statements("lock = os.open(path, os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX)")
     # The child continues the job, and exits at the end of its input.
@@ -320,9 +329,22 @@ def test_lock_guards_the_files_of_a_job_whose_launcher_has_exited(testbed):
     testbed.child_stack.callback(job.process.stdout.read)
     testbed.child_stack.callback(job.process.stdin.close)
     job.process.wait()
-    job.run_statements("fd = os.open(os.path.dirname(path) + '/counter', os.O_WRONLY); os.write(fd, b'1')")
+    return job.run_statements("fd = os.open(os.path.dirname(path) + '/counter', os.O_WRONLY); os.write(fd, b'1')")
+
+
+def test_lock_guards_the_files_of_a_job_whose_launcher_has_exited(testbed):
+    job = start_detached_holder(testbed)
     job.run_statements("fcntl.flock(lock, fcntl.LOCK_UN)")
     with hold_lock(testbed.remote):
+        edit_counter(testbed.remote, b"2")
+    job.run_statements("os.close(fd)", errno.ESTALE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a waiter has a descriptor of the lock file too")
+def test_lost_lock_guards_the_files_of_a_job_whose_launcher_has_exited(testbed):
+    testbed.use_private_mount()
+    job = start_detached_holder(testbed)
+    with pause_local_mount(testbed), hold_lock(testbed.remote):
         edit_counter(testbed.remote, b"2")
     job.run_statements("os.close(fd)", errno.ESTALE)
 

@@ -178,6 +178,7 @@ def test_end_of_an_lmdb_reader_does_not_fail_the_others(testbed, setting, is_kil
     (testbed.remote / "dataset").mkdir()
     testbed.publish_file("dataset/lock.mdb", size=8192)
     set_policy(testbed, setting)
+    set_policy(testbed, "locks=lmdb")
 
     def start_reader(host):
         return Job(testbed, host / "dataset/lock.mdb").run_statements(
@@ -206,24 +207,22 @@ def test_killed_waiter_does_not_fail_the_unlock_of_a_holder_without_changes(test
     holder.run_statements("fcntl.flock(fd, fcntl.LOCK_UN)")
 
 
-@pytest.mark.parametrize(
-    "size",
-    [
-        0,
-        pytest.param(
-            5,
-            marks=pytest.mark.xfail(
-                strict=False, raises=AssertionError, reason="the truncation depends on the released lock"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("size", [0, 5])
 def test_concurrent_shell_locks_get_no_error_with_commit_fsync(testbed, size):
     if size > 0:
         testbed.publish_file("lock", size)
     set_policy(testbed, "commit=fsync")
     script = "for job in 1 2 3 4; do for round in $(seq 20); do (flock 9; /bin/true) 9>lock; done & done; wait"
     assert subprocess.run(["bash", "-c", script], cwd=testbed.local / "", capture_output=True, check=True).stderr == b""
+
+
+def test_lock_does_not_adopt_the_truncation_of_an_earlier_holder(testbed):
+    testbed.publish_file(size=10)
+    set_policy(testbed, "commit=fsync")
+    waiter = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR)")
+    holder = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); fcntl.flock(fd, fcntl.LOCK_EX)")
+    holder.run_statements("os.ftruncate(fd, 0); os.close(fd)")
+    waiter.run_statements("fcntl.flock(fd, fcntl.LOCK_EX)", errno.ESTALE)
 
 
 def test_unlock_reports_the_discard_of_a_closed_second_descriptor(testbed):
@@ -325,6 +324,7 @@ def test_opens_share_the_writes_of_a_holder_in_its_second_round_with_visibility_
 @pytest.mark.parametrize("name", ["lock.mdb", "data.mdb", "samples.lmdb"])
 def test_processes_of_one_host_share_one_revision_of_lmdb_files_with_visibility_open(testbed, name):
     set_policy(testbed, "visibility=open")
+    set_policy(testbed, "locks=lmdb")
     (testbed.remote / name).write_bytes(b"old!")
     with (testbed.local / name).open("r+b", 0) as first, mmap.mmap(first.fileno(), 0) as first_table:
         assert first_table[:] == b"old!"
@@ -367,7 +367,6 @@ def test_end_of_a_mapping_whose_process_closed_before_the_lock_commits_later_wri
     assert_next_holder_reads(testbed, b"edit")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lmdb-writers-get-two-reader-tables.md")
 def test_open_of_a_replaced_lmdb_file_without_a_lock_file_gets_the_head_with_visibility_open(testbed):
     set_policy(testbed, "visibility=open")
     (testbed.remote / "samples.lmdb").write_bytes(b"old")

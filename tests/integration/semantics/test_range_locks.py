@@ -22,6 +22,10 @@ def open_on_each_host(testbed, name, flags=os.O_RDWR):
     return [testbed.open_file(host / name, flags).descriptor for host in (testbed.local, testbed.remote)]
 
 
+def set_lmdb_policy(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "locks=lmdb")
+
+
 def increment_record(connection, path, index, count):
     for _ in range(count):
         with open(path, "r+b", buffering=0) as file:
@@ -78,8 +82,11 @@ def test_child_of_a_range_holder_does_not_replace_a_concurrent_commit(testbed):
 
 @pytest.mark.parametrize("is_changed_remotely", [False, True])
 @pytest.mark.parametrize("visibility", ["host", "open"])
-def test_lmdb_commit_fails_if_the_reader_table_predates_the_data(testbed, is_changed_remotely, visibility):
+@pytest.mark.parametrize("has_policy", [False, True])
+def test_lmdb_commit_fails_if_the_reader_table_predates_the_data(testbed, has_policy, is_changed_remotely, visibility):
     """LMDB closes its data file first, so the next process can join the old table and open newer data."""
+    if has_policy:
+        set_lmdb_policy(testbed)
     if visibility == "open":
         testbed.cluster.run("policy", "set", testbed.remote / "", "visibility=open")
     (testbed.remote / "lock.mdb").touch()
@@ -119,9 +126,10 @@ def test_lock_file_that_was_truncated_before_a_commit_can_be_written(testbed):
     testbed.assert_head(b"1234", "lock")
 
 
-@pytest.mark.parametrize("name", ["lock.mdb", "train.lmdb-lock"])
+@pytest.mark.parametrize("name", ["lock.mdb", "train.lmdb-lock", "samples.db-lock"])
 def test_each_host_has_its_own_lmdb_reader_table(testbed, name):
     """The calls of mdb_env_open and mdb_txn_begin, in two processes that have the same PID."""
+    set_lmdb_policy(testbed)
     (testbed.remote / name).touch()
     with contextlib.ExitStack() as mappings:
         for descriptor in open_on_each_host(testbed, name):
@@ -134,17 +142,70 @@ def test_each_host_has_its_own_lmdb_reader_table(testbed, name):
             assert not try_lock(lock_description, descriptor, fcntl.LOCK_EX, 0, 1)
 
 
+@pytest.mark.parametrize("name", ["lock.mdb", "samples.db-lock"])
+def test_second_host_cannot_join_an_lmdb_reader_table_without_the_policy(testbed, name):
+    """mdb_env_open builds the table under a write lock, or if that is refused, joins it under a read lock."""
+    (testbed.remote / name).touch()
+    local, remote = open_on_each_host(testbed, name)
+    second_local = testbed.open_file(testbed.local / name).descriptor
+    assert try_lock(lock_description, local, fcntl.LOCK_EX, 0, 1)
+    lock_description(local, fcntl.LOCK_SH, 0, 1)
+    for descriptor in (second_local, remote):
+        assert not try_lock(lock_description, descriptor, fcntl.LOCK_EX, 0, 1)
+    lock_description(second_local, fcntl.LOCK_SH, 0, 1)
+    with expect_errno(errno.EOPNOTSUPP):
+        lock_description(remote, fcntl.LOCK_SH, 0, 1)
+    assert "locks=lmdb" in testbed.cluster.read_node_log(testbed.remote.name)
+    for descriptor in (local, second_local):
+        lock_description(descriptor, fcntl.LOCK_UN)
+    assert try_lock(lock_description, remote, fcntl.LOCK_EX, 0, 1)
+    lock_description(remote, fcntl.LOCK_SH, 0, 1)
+
+
+def test_second_of_two_lmdb_writers_gets_estale(testbed):
+    set_lmdb_policy(testbed)
+    (testbed.remote / "lock.mdb").touch()
+    base = testbed.publish_file("data.mdb", 30)
+    tables = open_on_each_host(testbed, "lock.mdb")
+    assert all(try_lock(lock_description, table, fcntl.LOCK_EX, 0, 1) for table in tables)
+    descriptors = open_on_each_host(testbed, "data.mdb")
+    for offset, (table, descriptor) in enumerate(zip(tables, descriptors, strict=True)):
+        lock_description(table, fcntl.LOCK_SH, 0, 1)
+        os.pwrite(descriptor, bytes([base[offset] ^ 1]), offset)
+    os.fsync(descriptors[0])
+    with expect_errno(errno.ESTALE):
+        os.fsync(descriptors[1])
+    testbed.assert_head(bytes([base[0] ^ 1]) + base[1:], "data.mdb")
+
+
+def test_lock_of_an_open_file_description_ends_with_its_last_close(testbed):
+    file, _ = testbed.open_base_file(size=10)
+
+    def lock_and_close():
+        with file.path.open("r+b") as holder:
+            lock_description(holder, fcntl.LOCK_EX, 0, 10)
+
+    for _ in range(50):
+        lock_and_close()
+        assert find_conflict(file.descriptor, fcntl.LOCK_EX, 0, 10)[0] == fcntl.F_UNLCK
+        lock_and_close()
+        assert try_lock(lock_description, file.descriptor, fcntl.LOCK_EX, 0, 10)
+        lock_description(file.descriptor, fcntl.LOCK_UN)
+    with file.path.open("r+b") as holder:
+        lock_description(holder, fcntl.LOCK_EX, 0, 10)
+        os.close(os.dup(holder.fileno()))
+        assert find_conflict(file.descriptor, fcntl.LOCK_EX, 0, 10)[0] == fcntl.F_WRLCK
+
+
 def test_other_locks_on_an_lmdb_reader_table_exclude_across_hosts(testbed):
+    set_lmdb_policy(testbed)
     (testbed.remote / "lock.mdb").touch()
     local, remote = open_on_each_host(testbed, "lock.mdb")
     assert try_lock(lock_description, local, fcntl.LOCK_EX, 0, 2)
     assert not try_lock(fcntl.flock, remote)
 
 
-HAS_LMDB_NAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its name identifies a reader table")
-
-
-@pytest.mark.parametrize("name", ["imdb-lock", pytest.param("queue.mdb-lock", marks=HAS_LMDB_NAME)])
+@pytest.mark.parametrize("name", ["imdb-lock", "queue.mdb-lock", "lock.mdb"])
 def test_mutex_with_the_name_of_a_reader_table_excludes_across_hosts(testbed, name):
     (testbed.remote / name).touch()
     descriptors = open_on_each_host(testbed, name)
@@ -206,9 +267,9 @@ def test_sqlite_does_not_take_a_reader_of_another_host_for_a_writer(testbed, sha
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its name identifies a reader table")
 def test_lmdb_processes_of_one_host_share_a_reader_table_of_any_name_with_visibility_open(testbed):
     """The table has the writers' mutex. Each process holds a read lock on byte 0 while it has the database open."""
+    set_lmdb_policy(testbed)
     testbed.cluster.run("policy", "set", testbed.remote / "", "visibility=open")
     (testbed.remote / "samples.db-lock").write_bytes(b"free")
 

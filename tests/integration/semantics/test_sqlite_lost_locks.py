@@ -3,6 +3,7 @@
 The loss takes a pause of 20 seconds, so each test has several databases.
 """
 
+import errno
 import fcntl
 import sqlite3
 from contextlib import closing, contextmanager
@@ -149,3 +150,18 @@ def test_lost_lock_keeps_an_unsynced_log_beside_a_reader(testbed):
     holder.run_statements("connection.close()")
     reader.exit_process()
     assert read_writers(testbed, ["database"]) == {"database": ["holder"]}
+
+
+@requires_shared_mappings
+def test_holder_removes_its_open_database_after_a_lost_lock_unless_another_host_has_used_it(testbed):
+    testbed.use_private_mount()
+    holders = {}
+    for name in ("unused", "used"):
+        (testbed.local / name).mkdir()
+        holders[name] = start_holder(testbed, f"{name}/database", "WAL", INSERT_ROW)
+    (successor,) = start_successors(testbed, ["used/database"])
+    holders["unused"].run_statements("import shutil; os.unlink(path + '-wal'); shutil.rmtree(os.path.dirname(path))")
+    assert not (testbed.remote / "unused").exists()
+    holders["used"].run_statements("os.unlink(path + '-wal')", errno.ESTALE)
+    successor.run_statements("connection.close()")
+    assert read_writers(testbed, ["used/database"]) == {"used/database": ["holder", "successor"]}

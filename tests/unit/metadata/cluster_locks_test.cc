@@ -159,6 +159,41 @@ TEST_F(ClusterLocksTest, OnlyAHostWithoutHeartbeatsLosesItsLocks) {
   EXPECT_TRUE(try_acquire(host_a, LockMode::kShared));
 }
 
+TEST_F(ClusterLocksTest, TokenOutlivesItsHolderUntilTheNextExclusiveLock) {
+  const auto held = try_acquire(host_a, LockMode::kExclusive);
+  const auto check_token = [&] { return unwrap(host_a.check_token(kFile, held->get_state().token_key, context)); };
+  EXPECT_FALSE(try_acquire(host_b, LockMode::kExclusive));
+  run_hosts({&host_b}, LockReaper::kHolderTimeout + seconds(1));
+  for (const LockMode mode : {LockMode::kShared, LockMode::kExclusive}) {
+    const std::vector<etcd::Compare> conditions = check_token().value_or(std::vector<etcd::Compare>());
+    ASSERT_FALSE(conditions.empty());
+    EXPECT_TRUE(unwrap(etcd.execute({conditions}, context)).succeeded);
+    auto next = try_acquire(host_b, mode);
+    EXPECT_FALSE(unwrap(etcd.execute({conditions}, context)).succeeded);
+    EXPECT_FALSE(check_token());
+    release(host_b, next);
+  }
+  EXPECT_FALSE(check_token());
+  EXPECT_TRUE(read_keys(keys::kLockTokens).empty());
+}
+
+TEST_F(ClusterLocksTest, ReaperRemovesTheTokensOfAFormerHolderAfterTheRetention) {
+  const auto live_key = try_acquire(host_a, LockMode::kExclusive);
+  {
+    ClusterLocks stopped_host(etcd, clock, "stopped");
+    EXPECT_TRUE(unwrap(stopped_host.try_acquire(kFile + 1, {LockMode::kExclusive}, nullptr, context)));
+  }
+  for (int pass = 0; pass < 2; ++pass) ASSERT_TRUE(LockReaper(etcd, clock).run_pass(context));
+  EXPECT_EQ(read_keys(keys::kLockTokens).size(), 2);
+  const auto revocations = read_keys(keys::kLockRevocations);
+  ASSERT_EQ(revocations.size(), 1);
+  unwrap(etcd.execute({.on_success = {etcd::Put{revocations.begin()->first, "1"}}}, context));
+  ASSERT_TRUE(LockReaper(etcd, clock).run_pass(context));
+  EXPECT_TRUE(read_keys(keys::kLockRevocations).empty());
+  EXPECT_EQ(read_keys(keys::kLockTokens).size(), 1);
+  EXPECT_TRUE(unwrap(etcd.get(live_key->get_state().token_key, context)));
+}
+
 TEST_F(ClusterLocksTest, OutageOfEtcdReleasesNoLock) {
   const auto held = try_acquire(host_a, LockMode::kExclusive);
   LockReaper reaper(etcd, clock);
@@ -197,6 +232,7 @@ TEST_F(ClusterLocksTest, CopyThatAProxySendsAfterTheReleaseLeavesNoKey) {
   EXPECT_FALSE(read_keys(keys::kFileLocks).empty());
   run_hosts({&host_a}, seconds(1));
   proxy.replay_writes(false);
+  EXPECT_TRUE(read_keys(keys::kLockTokens).empty());
   EXPECT_TRUE(read_keys(keys::kFileLocks).empty());
 }
 

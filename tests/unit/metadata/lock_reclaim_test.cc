@@ -11,7 +11,7 @@ constexpr InodeId kFile = 7;
 constexpr InodeId kOtherFile = 8;
 constexpr Duration kGracePeriod = LockReaper::kHolderTimeout + 2 * LockReaper::kPassInterval;
 
-// The parameter is whether etcd has lost the lock keys, which a rollback leaves.
+// The parameter is whether etcd has lost the lock keys that are not durable. A rollback leaves them.
 class LockReclaimTest : public MetadataTest, public testing::WithParamInterface<bool> {
  protected:
   LockReclaimTest() { delete_lock_keys(); }
@@ -24,7 +24,10 @@ class LockReclaimTest : public MetadataTest, public testing::WithParamInterface<
   void restore_metadata() {
     const std::filesystem::path path = server.directory / "lock-backup";
     unwrap(write_backup(etcd, path, context));
-    if (GetParam()) delete_lock_keys();
+    if (GetParam()) {
+      for (const std::string_view prefix : {keys::kLockHolders, keys::kFileLocks, keys::kLockTokens})
+        unwrap(etcd.execute({.on_success = {etcd::make_prefix_delete(std::string(prefix))}}, context));
+    }
     unwrap(restore_backup(*server.http, {{server.options.client_address}}, path, /*overwrite=*/true, context));
   }
 
@@ -100,6 +103,18 @@ TEST_P(LockReclaimTest, RevokedLockIsNotReclaimed) {
   restore_metadata();
   run_hosts({&holder}, kGracePeriod);
   EXPECT_TRUE(read_keys(keys::kFileLocks).empty());
+}
+
+TEST_P(LockReclaimTest, HolderThatLearnsOfItsRevocationAfterARestoreDoesNotReclaim) {
+  const auto lock_key = unwrap(try_acquire(holder, kFile, LockMode::kExclusive));
+  run_hosts({}, kGracePeriod);
+  const auto next_key = unwrap(try_acquire(other_host, kFile, LockMode::kExclusive));
+  ASSERT_TRUE(next_key);
+  restore_metadata();
+  run_hosts({&holder, &other_host}, kGracePeriod);
+  EXPECT_EQ(read_keys(keys::kFileLocks).size(), 1);
+  EXPECT_FALSE(unwrap(holder.check_token(kFile, lock_key->get_state().token_key, context)));
+  EXPECT_TRUE(unwrap(other_host.check_token(kFile, next_key->get_state().token_key, context)));
 }
 
 INSTANTIATE_TEST_SUITE_P(RollbackAndLoss, LockReclaimTest, testing::Bool());
