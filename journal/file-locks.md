@@ -7,7 +7,7 @@ updates, and SQLite lost transactions, with no error.
 
 ## Byte ranges
 
-Exact ranges [lost updates](bugs/range-lock-file-loses-update.md), and need a setting since 0.4.0.
+Exact ranges [lost updates](bugs/range-lock-file-loses-update.md), needed a setting in 0.4.0, and were removed in 0.5.0.
 
 0.2.0 held one lock per host and file, because the last commit wins as a whole: two hosts that write disjoint ranges still lose
 one's changes. An LMDB reader keeps a write lock on the byte at its PID, so it blocked every other host. Exact ranges remove
@@ -81,6 +81,8 @@ The timeout protects only progress. Safety comes from the commit, which is condi
   released, and the dirty bytes stay conditional on the old key, so they can become a draft but never the head.
 - **Owners are reused.** A lock owner is a hashed kernel address. A dead process's locks wait until its changes have been
   committed or discarded, by which time a new process may have the same owner, so they first go to an owner of their own.
+- **Readers that starve a writer** were reported for `conflict=refuse`, and not reproduced as a fault of that policy. Beside four readers that held `LOCK_SH` for 5 ms without a pause, a writer got
+  11 locks in 5 s on a local disk, 6 with the readers on four other hosts, and 4 with the policy (one run each). Linux also lets a shared request pass a waiting writer, and a program may rely on that.
 - **Starvation.** With polling alone, the host that releases a lock takes it again before any other looks. Blocked
   exclusive requests therefore queue in etcd. Shared ones pass the queue, as on Linux, where a reader that waits for
   another reader does not deadlock behind a writer.

@@ -11,7 +11,7 @@ cold restart.
 **Fix.** `GrantDirectory` stores each grant of [`GuardLockTable`](lost-lock-commits-guarded-file.md), and the next process loads them as lost
 grants. Such a grant guards other files as before. It also guards the locked file: each commit under a write lock now records its grant, and
 a former holder's commit fails if the head has a later one, or a later exclusive key exists. The grant ends when its holder requests the lock
-again, any process of the host gets it exclusively, its owner unlocks the whole file, or `/proc` shows that the holder has closed the file.
+again, its owner unlocks the whole file, or `/proc` shows that the holder has closed the file.
 
 **Rejected,** without being built.
 
@@ -32,17 +32,23 @@ Models that tested the second version, which ended a grant only for its own thre
 again through `flock 9` lost its later `echo >file`. Valid holders got `ESTALE` beside a former holder's open file, or after a lock call in another
 thread. So each new grant now ends the lost ones, also for open files with changes.
 
-**Open.** In these cases the former holder still replaces the update, as in release 0.3.0. Each has a test that is expected to fail.
+**Three more fixes.**
 
-| Case | Cause, and the harm of a stricter rule |
+| Case | Fix |
 |---|---|
-| A process of its host has got the lock since | The rule above. Both narrower versions refused correct jobs (`test_lock_request_of_a_child_leaves_the_lost_lock_of_its_parent`, `test_former_holder_cannot_commit_after_a_next_holder_on_its_host`) |
-| A local process requests the lock, even in vain, while the former holder has the locked file open and unchanged | The request clears that file's guard, which would otherwise refuse the new holder's truncation (`test_failed_lock_request_leaves_the_lost_lock_on_an_open_file`) |
-| It has closed a duplicate of its descriptor, and another local process opens the file for writing | A flushed handle counts as a completed save. The first version kept the guard, and refused later writers (`test_idle_open_leaves_the_lost_lock_on_an_open_file`) |
-| It renames in a thread that did not lock | A rename has only the locks of its thread. No fix was tried (`test_former_holder_cannot_rename_in_another_thread`) |
+| Another process of the host had got the lock since, which ended the lost grant | Only the former holder's own new lock ends it. Another's suspends it while that lock lasts, and takes it from the open files, so the valid holder is never refused (`test_lock_request_of_a_child_leaves_the_lost_lock_of_its_parent`, `test_former_holder_cannot_commit_after_a_next_holder_on_its_host`) |
+| Any request for the lock, even a refused one, cleared the guard of the open locked file | Only the former holder's request does, or one for an empty file (`test_failed_lock_request_leaves_the_lost_lock_on_an_open_file`) |
+| It renamed over the locked file in another thread | A lost grant guards the locked file for every thread, as it already did for commits (`test_former_holder_cannot_rename_in_another_thread`) |
 
-**Limits.** Those of lock files: format 4, a holder that the mount may inspect, and a head that the next holder committed. SQLite's locks and exact
-ranges are not recorded. On a full disk, grants go to a [reserve](full-data-directory-hides-lost-stores.md).
+**Limit: one state for each host.** The writers of a host share one open file (promise 3), and a commit has the changes of all. So a guard on that file refuses every local writer or none. The mount drops it, and
+the former holder can replace the update through a descriptor that it already had, in two cases.
+
+| Requests | Must fail | Must succeed |
+|---|---|---|
+| The former holder opens the file and sends a FLUSH, and another process opens it for writing. Then that handle writes (`test_idle_open_leaves_the_lost_lock_on_an_open_file`) | It closed a duplicate, and goes on with its stale edit | It has finished, and its forked child, which has closed the lock file, saves through the inherited descriptor |
+| The former holder writes, the host gets the lock again, and it calls `fsync` (`test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_former_holder`) | The bytes derive from a read under the lost lock | They derive from nothing, and the job locks only to publish them |
+
+**Limits.** Those of lock files: format 4, a holder that the mount may inspect, and a head that the next holder committed. SQLite's locks are not recorded. On a full disk, grants go to a [reserve](full-data-directory-hides-lost-stores.md).
 
 **Tests.** `tests/integration/faults/test_lost_locks.py`, and `test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open`.
 
@@ -52,6 +58,6 @@ ranges are not recorded. On a full disk, grants go to a [reserve](full-data-dire
   commits them. Each grant now stores its kernel inode and lock owner as one ID, and an unlock of the whole file by that owner ends it. The helper keeps the
   unlocks that precede the restart. The call still gives `ENOTCONN`, and earlier writes stay guarded. A partial unlock ends nothing, nor does one of a grant that
   several owners shared (`test_shell_saves_after_its_unlock_of_a_lost_lock`, `test_only_the_unlock_by_its_owner_ends_a_lost_lock`).
-  **Open after a cold restart:** the kernel fails that unlock by itself and keeps no lock of its own, so nothing tells such a shell from one that still relies on the lock.
+  **Limit after a cold restart:** the descriptor belongs to the aborted connection, so the kernel fails that unlock by itself, and keeps no lock of its own. `flock -u 9; echo >file`
+  must succeed and `echo >file` alone must fail, yet both send the same requests and have the same descriptors in `/proc`. Close the descriptor.
   The guard stays, because it leaves a draft and the older fault replaced a commit.
-- Open: a new lock by another thread of the former holder covers its earlier writes (`test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_former_holder`).

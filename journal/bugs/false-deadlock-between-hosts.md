@@ -14,4 +14,4 @@ owner's own ranges in its key.
 With that setting a true cycle also goes unreported if each host holds a write range and waits for a read range, since only a wait
 for a write lock has a key.
 
-**Tests.** `test_waiters_without_a_cycle_get_their_ranges` and `test_cycle_of_read_waiters_on_two_hosts_gives_edeadlk`, both expected to fail.
+**Both ended** with the removal of that setting in 0.5.0, and their two tests with them. Only SQLite's bytes are still exact between hosts, and SQLite does not call `F_SETLKW`.

@@ -9,7 +9,8 @@ With `commit=fsync`, the same happened to the edit of a writer that had closed a
 
 **Fix.** A deferred close shows that the writer holds the file.
 
-**Open.** The case of `commit=fsync` remains, after a [failed attempt](idle-lock-publishes-half-of-memmap-edit.md). The second test is an expected failure.
+**Limit: equal requests,** with `commit=fsync`. A writer writes, and closes a duplicate; another process locks and unlocks. If the writer is `tofile` in the middle of a save, the unlock must not
+commit. If it is a shell that has finished `echo row >&9` and calls `flock 9; flock -u 9` to publish, it must. See the [failed attempt](idle-lock-publishes-half-of-memmap-edit.md). The second test is an expected failure.
 
 **Tests.** `test_idle_holder_does_not_publish_the_truncation_of_a_redirection` and
 `test_idle_holder_does_not_publish_an_unsynced_edit_whose_writer_closed_a_duplicate`.

@@ -13,4 +13,15 @@ to be made under the lock.
 that unlocks then omitted the changes that a forked worker or a shell had made under the lock, and an update was lost
 (`test_unlock_commits_the_stores_of_its_holder_to_an_inherited_mapping`, `test_unlock_by_a_shell_commits_its_writes_with_commit_fsync`).
 
+**Limit: equal requests.** A store to a mapping names no process, and `numpy.memmap` has closed a descriptor. In both programs a worker maps the file and stores to it, and then another
+process locks and unlocks the file.
+
+| Program | Needs at the unlock |
+|---|---|
+| The worker is halfway, and the other process is `flock FILE true` | No commit |
+| The worker has finished and told its parent through a pipe, and the parent's unlock is the flush that publishes the result | A commit, before the next holder reads |
+
+For a writer that uses `write` and has closed nothing, the mount chooses the first, and that writer's own close commits later. A mapper that has closed may send no further request while it lives.
+Two simpler rules were also built: one omitted writes from an unlock, and one published more half edits. Let the editor take the lock, or use `sparsefs edit`.
+
 **Test.** `test_idle_holder_does_not_publish_the_stores_of_a_living_mapper`, whose `memmap` cases are expected failures.

@@ -38,6 +38,18 @@ child that closes inherited descriptors before its exec. With PyTorch imported a
   descriptors (`test_end_of_a_mapping_whose_process_closed_before_the_lock_commits_later_writes`, an expected failure). Taking each close before the lock for a mapping
   would bring the race back for every shell, whose redirections close a duplicate.
 
+**Limit: the kernel.** `mmap` and `munmap` send no request, no FLUSH says that it is the last, and RELEASE is sent after the call that caused it has returned. So these two programs
+send the same requests: SETLK and FLUSH of the first handle, OPEN and WRITE of a second, and RELEASE of the first.
+
+| Program | Needs at the RELEASE |
+|---|---|
+| `flock`, `mmap`, `close`, `munmap`, and then half of an edit without a lock, which overtakes the RELEASE | No commit |
+| `flock`, `mmap`, `close`, a whole edit under the lock that the mapping keeps, and then `munmap` | A commit, before the next holder reads |
+
+`/proc` shows a mapping at the FLUSH in both, and none at the RELEASE. The same holds for the worker that closed before the lock: by its requests it is a shell's child that closed a duplicate.
+A prototype that never flushed at such a RELEASE ended the first fault and made three tests of the second lose an update silently; so did ignoring only the cached pages. Request IDs do not order a
+RELEASE either: in one measurement it came after the next request in 14 of 700 rounds. Call `flock(LOCK_UN)`, which is synchronous, or `fsync` under the lock.
+
 **Tests.** `LateReleaseTest` in `vfs_test`, `test_release_of_a_closed_lock_spares_the_next_edit_after_a_cached_read` and
 `test_end_of_a_mapping_that_keeps_a_lock_commits_the_writes_of_another_descriptor`. `test_release_of_a_closed_lock_spares_the_next_edit_of_a_mapped_file` is an expected failure.
 So is each case of `test_late_release_commits_no_part_of_the_next_edit`, and so are `test_late_release_of_a_hidden_holder_commits_no_part_of_the_next_edit`,

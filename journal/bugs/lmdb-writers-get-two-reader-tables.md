@@ -20,8 +20,8 @@ workers hung, and up to 16 confirmed transactions of a run were missing.
 **Cost.** With `visibility=open`, a new open of a file named `*.mdb` or `*lmdb` shares the revision that its host has open, also with `lock=False` and after a rename
 over it. Exempting the data file only while its reader table is open would be narrower, and was not built. A second model's load lost none of 1,161 transactions.
 
-**Open.** That cost is a stale read which 0.3.0 did not have (`test_open_of_a_replaced_lmdb_file_without_a_lock_file_gets_the_head_with_visibility_open`, an expected failure). A
-single-file database with another name, used with locks against the manual, lost 57 of 98 transactions in one run.
-`test_lmdb_processes_of_one_host_share_a_reader_table_of_any_name_with_visibility_open`, an expected failure, makes LMDB's calls and shows its two copies of the mutex.
+**Second fix.** That cost was a stale read which 0.3.0 did not have, and a single-file database with another name lost 57 of 98 transactions in one run. From format 5, [the policy
+`locks=lmdb`](../lmdb-policy.md) makes the exception, for any name (`test_open_of_a_replaced_lmdb_file_without_a_lock_file_gets_the_head_with_visibility_open`,
+`test_lmdb_processes_of_one_host_share_a_reader_table_of_any_name_with_visibility_open`).
 
 **Tests.** `test_processes_of_one_host_share_one_revision_of_lmdb_files_with_visibility_open` and `test_lmdb_commit_fails_if_the_reader_table_predates_the_data`.

@@ -17,4 +17,6 @@ each in turn, would get `ESTALE`. So its own cached reader still moves with its 
 
 **Test.** `test_lock_never_moves_a_reader_of_cached_pages_with_visibility_open`.
 
-What remains has the expected failure `test_lock_never_moves_a_reader_of_its_own_process_with_visibility_open`.
+**Limit: equal requests.** A process opens a reader and a writer of a cached file, another host commits, and the process locks through the writer. If it has read half of the file from the page
+cache, the lock must give `ESTALE`. If it has read nothing and means to read under the lock, the lock must move both handles. That read sends no request. Lock before reading.
+`test_lock_never_moves_a_reader_of_its_own_process_with_visibility_open` is an expected failure.

@@ -21,8 +21,17 @@ measured. While a host holds such a lock, each writable open and rename reads th
 look like an earlier holder. A worker thread's `flock` guarded nothing. And a lock guarded the files of all threads and children,
 so a background save could get `ESTALE`; it now guards those of the locking thread, and of processes started under it.
 
-**Still open.** Files that a pool of older threads or processes opens for the holder. A next holder that has read the file before
-the late commit is covered by [a later fix](reader-loses-update-under-lock-file.md).
+**Limit: equal requests,** for files that a pool of older threads or processes opens. Thread 1 locks the lock file. Thread 2, which existed before, opens and writes a file. The lock
+ends, another host locks and saves that file, and thread 2 closes it.
+
+| Program | Needs |
+|---|---|
+| Thread 2 is a pool worker that increments a counter for thread 1 (`test_lock_guards_a_file_that_a_pool_opens`) | `ESTALE` |
+| Thread 2 saves a checkpoint in the background, while thread 1 locks for a log (`test_lock_guards_the_files_of_its_own_thread_alone`) | Success, as the last commit (promise 4) |
+
+The threads talk through memory, which the mount does not see. A prototype in which every lock of a host guarded every file passed the first test, and refused two correct programs. One that refused
+all commits of a host with a lost lock failed unrelated processes, and by reasoning loses the output of each that exits without a close. Without any check of lock files, 15 tests lose an update silently.
+Lock the data file itself, or save with `sparsefs edit`, which refuses a moved head.
 
 **Rejected.** These guess from one holder alone. They were worked through, and not built.
 

@@ -9,9 +9,10 @@ host.
 
 **Fix.** Only `lock.mdb`, `*.mdb-lock` and `*lmdb-lock` count.
 
-**Still open** for those names. Two exact rules were worked through, and not built. LMDB locks its table before it
-creates the data file, so a test of that file would make a database's creator block all other hosts. A test for the
-magic number in the table would make a second host wait for the first one's lock, and then use a table that it has not
-built, with an outdated transaction ID.
+**Rejected** for those names, without being built. LMDB locks its table before it creates the data file, so a test of that file would make a database's creator block
+all other hosts. A test for the magic number in the table would make a second host wait for the first one's lock, and then use a table that it has not built, with an outdated
+transaction ID.
 
-**Test.** `test_mutex_with_the_name_of_a_reader_table_excludes_across_hosts`, an expected failure for `queue.mdb-lock`.
+**Second fix.** From format 5, a lock stays within its host only under [the policy `locks=lmdb`](../lmdb-policy.md).
+
+**Test.** `test_mutex_with_the_name_of_a_reader_table_excludes_across_hosts`.

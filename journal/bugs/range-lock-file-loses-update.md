@@ -40,4 +40,6 @@ query of the reserved byte ignores read locks: `test_sqlite_does_not_take_a_read
 
 **Test.** `test_write_range_excludes_other_hosts_from_the_whole_file`.
 
-What remains has the expected failure `test_exact_ranges_of_a_lock_file_lose_no_update`.
+**The setting is removed** in 0.5.0. It kept the loss for whoever turned it on, and `sparsefs merge` now serves ranks that edit parts of one file. With it went the writer key,
+for which first write ranges waited: SQLite never used that, because it holds a read lock before each write lock. A config that turns the setting on is refused, since ranks that each keep a
+byte locked would otherwise hang without a message.

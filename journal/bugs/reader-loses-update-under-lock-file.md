@@ -12,7 +12,15 @@ refused only commits that overlapped a grant.
 read-only under each of up to 4,096 names, and so protects a commit that arrives after the grant and that read. While a host holds an exclusive
 lock, each read-only open now reads its caller's ancestors in `/proc`; that time was not measured.
 
-**Still open** for the original case, an overwrite or a rename.
+**Limit,** for an overwrite or a rename. Promise 3 keeps the host at the old revision while the unrelated reader has the file open, so the holder must read old bytes. Only its save could
+fail, and two programs send equal requests there: lock, open and read the file, write a temporary file, rename it over the file, unlock.
+
+| Program | Needs |
+|---|---|
+| A counter, whose new value derives from the read | `ESTALE` |
+| `flock LOCK rsync --no-whole-file SOURCE FILE`, which reads only to find equal blocks | Success, as the last commit (promise 4). Its result is right for any old revision |
+
+Lock the data file itself, or set `visibility=open`.
 
 **Failed attempts.** To refuse every edit of an old base failed a holder that overwrites all bytes. To refuse a holder that has read the old
 revision failed `flock LOCK rsync SOURCE FILE` for as long as a server had the file open, as a model that tested it showed. Those calls equal a

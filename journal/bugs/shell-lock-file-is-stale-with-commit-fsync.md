@@ -17,5 +17,9 @@ new handle after its first write. The open now waits for that discard.
 
 **Tests.** `test_concurrent_edits_get_no_error`, `test_concurrent_shell_locks_get_no_error_with_commit_fsync`, `OpenSucceedsIfADiscardFollowsEachOfItsLookups`.
 
-**Still open.** If the lock file has committed bytes, `flock` gives `ESTALE`, in about 40 of 60 runs of a model that tested the fix. By reading, their
-unsynced truncation [depends on the released lock](lock-file-gives-estale-with-commit-fsync.md). That case of the shell's test is an expected failure.
+**A lock file with committed bytes** still gave `ESTALE` from `flock`, in about 40 of 60 runs: its unsynced truncation
+[depends on the released lock](lock-file-gives-estale-with-commit-fsync.md). A lock is now granted if the file is empty and the locking handle has itself changed it, since nothing of the
+earlier holder is left.
+
+**Rejected,** by reading. If every truncation to 0 stopped depending on its lock, a later `fsync` could empty the next holder's update. If any handle could take it over, a holder that
+never truncated would read an empty file in place of another host's update (`test_lock_does_not_adopt_the_truncation_of_an_earlier_holder`).

@@ -16,4 +16,6 @@ connection in that interval still reads its older revision, because the mount ge
 
 **Test.** `test_connection_that_has_read_an_old_revision_under_a_shared_lock_cannot_write`.
 
-What remains has the expected failure `test_older_connection_reads_the_head_beside_a_query_of_its_process`.
+**Limit: equal requests.** SQLite counts its process's locks in memory, so the older connection sends only reads. A plain reader that the process opened at the same time sends the same reads, and
+must keep its revision, or it would mix two. A prototype that shared one revision while a file had an `O_RDWR` handle broke 21 tests, and gave SQLite a new I/O error. Use one connection in each process.
+`test_older_connection_reads_the_head_beside_a_query_of_its_process` is an expected failure.

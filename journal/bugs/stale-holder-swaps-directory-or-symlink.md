@@ -12,13 +12,14 @@ with an earlier grant of the same lock is refused.
 
 **Cost.** One optional stored field. While a host has an exclusive lock, `mkdir`, `symlink` and `mknod` read their caller's ancestors in `/proc`; that time was not measured.
 
-**Still open.** The swap succeeds if the next holder has only read the directory or symlink so far, or has only saved files in the directory.
+**What that missed.** The swap succeeded if the next holder had only read the directory or symlink, or had only saved files in the directory. A former holder could
+also replace a file that the next holder had written before its lock and renamed under it, and remove its empty directory.
 
 **Failed attempt.** A build that checked the directory's entries refused the move after a save directly in it, and missed one in a subdirectory. A scan of the
 whole tree has no bound, and the kernel holds a mount-wide lock during a move between directories. A read leaves no record in etcd at all.
 
-**Tests.** `test_former_holder_cannot_move_a_directory_or_symlink_of_the_next_holder`, and `test_holders_swap_a_directory_and_a_symlink_in_turn` for correct jobs.
-`test_former_holder_cannot_move_a_directory_in_which_the_next_holder_has_saved` is an expected failure.
+**Second fix.** From format 5 the check no longer asks what the next holder did, only whether there was one: see [lock tokens](../lock-tokens.md). The former holder's rename,
+unlink and `rmdir` give `ESTALE`, for unrelated names too, until it unlocks or closes the lock file.
 
-**Also open,** found by a model that tested the fix. A former holder can replace a regular file that the next holder wrote before it locked and renamed under the lock, and can
-remove its empty directory (`test_former_holder_cannot_remove_a_staged_file_or_an_empty_directory_of_the_next_holder`, an expected failure). No fix was tried.
+**Tests.** `test_former_holder_cannot_move_a_directory_or_symlink_of_the_next_holder`, `test_former_holder_cannot_move_a_directory_in_which_the_next_holder_has_saved`,
+`test_former_holder_cannot_remove_a_staged_file_or_an_empty_directory_of_the_next_holder`, and `test_holders_swap_a_directory_and_a_symlink_in_turn` for correct jobs.

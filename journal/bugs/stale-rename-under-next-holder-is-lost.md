@@ -16,11 +16,13 @@ Nor is a host that has reclaimed its lock after a metadata restore.
 
 **Cost.** One etcd read in a holder's rename or unlink of the locked file. The time was not measured.
 
-**Open,** found by a model that tested that amendment. No fix was tried.
+**Four more cases,** found by language models that tested that amendment, and fixed from format 5 by [lock tokens](../lock-tokens.md).
 
-- After the loss of etcd, the next holder has no key until it reclaims its lock, for about 2 s, so the former holder's rename succeeds
-  (`test_former_holder_cannot_replace_a_locked_file_just_after_the_loss_of_etcd`).
-- A regression: a valid holder whose lock spans two restores gets `ESTALE` for about 1 s after the second
-  (`test_holder_renames_its_locked_file_just_after_a_second_metadata_restore`). So does one beside a paused host that has lost the lock, and reclaims it after a restore.
+| Case | Fix | Test |
+|---|---|---|
+| After the loss of etcd, the next holder had no key until it reclaimed its lock, so the former holder's rename succeeded | The rename needs the caller's own token, which only a reclaim brings back | `test_former_holder_cannot_replace_a_locked_file_just_after_the_loss_of_etcd` |
+| A valid holder got `ESTALE` just after a second restore, whose leftover key looked like another host's | Its token decides, and no other key | `test_holder_renames_its_locked_file_just_after_a_second_metadata_restore` |
+| A paused host that had lost the lock reclaimed it after a restore, and the valid holder got `ESTALE` | A revocation leaves a record, and a holder that has one does not reclaim | `HolderThatLearnsOfItsRevocationAfterARestoreDoesNotReclaim` |
+| A former holder renamed while another host had a shared lock | Refused for as long as that lock lasts | `test_former_holder_cannot_rename_while_another_host_has_a_shared_lock` |
 
-**Test.** `test_former_holder_cannot_replace_the_file_that_the_next_holder_has_locked`. A [related loss](writable-read-misses-late-commit.md) under a separate lock file is open.
+**Test** of the first fix: `test_former_holder_cannot_replace_the_file_that_the_next_holder_has_locked`.

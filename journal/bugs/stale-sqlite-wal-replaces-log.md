@@ -23,10 +23,16 @@ the sequence too (`test_lost_lock_keeps_an_unsynced_log_beside_a_compaction`).
 reader's host continues the old log, which lost synced rows and corrupted a database.
 
 **Cost.** The holder's unlink of such a file takes one more etcd read. In `DELETE` mode, a lock that is lost between the sync of the
-database and that unlink now fails the `COMMIT`. After a lost lock or a metadata restore, the holder's `rmtree` of a database that it still has open gives `ESTALE`
-until the close.
+database and that unlink now fails the `COMMIT`.
 
-**Limit.** Below `synchronous=FULL`, a `COMMIT` in WAL mode makes no request to the cluster. What was not synced is lost if another
-host uses the database first.
+**A false error, since fixed.** After a lost lock, the holder's `rmtree` of a database that it still had open gave `ESTALE`. The unlink now succeeds if [no other host has had the lock](../lock-tokens.md)
+and the head has every change to the database. The second condition is for `synchronous=OFF`, where SQLite unlinks the log before the database is committed
+(`test_holder_removes_its_open_database_after_a_lost_lock_unless_another_host_has_used_it`).
+
+**Limit: promise 5.** Below `synchronous=FULL`, a `COMMIT` in WAL mode is a `write` with no flush, and unsynced writes may be lost in an outage. The host is cut off, so it cannot hand
+them to the next holder. If that holder has written, the two logs continue one revision, and promises 2 and 4 forbid joining them. The mount reports the loss at the `close`, whose result SQLite ignores.
+
+The case of the reader has equal requests. Up to the former holder's commit, the mount sees a read-only connection on another host in both programs. If that connection only ends, the commit should
+apply. If a writer joins it, promise 3 gives that writer the old log, so the commit must not have applied. Use `synchronous=FULL`.
 
 **Test.** `test_lost_lock_keeps_the_log_of_the_next_holder`.

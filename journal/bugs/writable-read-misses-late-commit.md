@@ -1,4 +1,4 @@
-# A holder that reads through `O_RDWR` drops a late commit (open)
+# A holder that read through `O_RDWR` dropped a late commit
 
 **Found by** a model that tested the system without having written it. Release 0.3.0 loses the update too.
 
@@ -8,6 +8,12 @@ lock, then saves. The next holder saves by another open or a rename, and drops t
 **Cause.** A grant [notes the commit](reader-loses-update-under-lock-file.md) only of a read-only open.
 
 **Failed attempt.** A build that also noted it for each `O_RDWR` open passed the test below. But such an open may only write, and a job that edits a file and later
-rewrites it without reading got `ESTALE`: `test_holders_of_two_files_with_one_name_write_in_turn` failed. Reads from the page cache send no request, so the mount cannot tell the two apart.
+rewrites it without reading got `ESTALE`: `test_holders_of_two_files_with_one_name_write_in_turn` failed.
 
-**Test.** `test_next_holder_that_has_read_through_a_writable_open_keeps_a_late_commit`, an expected failure.
+**Wrong guess.** That the mount cannot tell the two apart, because cached reads send no request. A writable handle bypasses the page cache, so its reads do.
+
+**Fix.** The close of an `O_RDWR` handle that has used the file and changed nothing counts like a read-only open. A rename over the file also counts such a handle that is still open.
+
+**Limit.** A read of cached pages through a mapping, or through an `O_SYNC` handle, sends no request. That holder equals one that opens the file, reads nothing and saves a new one, which must succeed.
+
+**Tests.** `test_next_holder_that_has_read_through_a_writable_open_keeps_a_late_commit` and `test_next_holder_that_keeps_its_writable_reader_open_keeps_a_late_commit`.
