@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kBackgroundTimeout = std::chrono::seconds(5);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
 constexpr Duration kIdleHolderTimeout = std::chrono::seconds(30);
+constexpr Duration kHandoverTimeout = std::chrono::minutes(1);
 constexpr Duration kGracePollInterval{500};
 constexpr Duration kReapingPeriod = 2 * LockReaper::kHolderTimeout;
 
@@ -29,10 +30,12 @@ std::vector<LockKind> list_conflicting_kinds(LockKind kind) {
   return {LockKind::kExclusive, LockKind::kShared};
 }
 
-std::vector<etcd::Compare> require_live_holder(const LockHolder& holder) {
-  const std::string key = keys::format_lock_holder(holder.id);
-  return {etcd::require_create_revision(key, holder.create_revision),
-          {.key = key, .target = etcd::Compare::Target::kValue, .value = keys::kLiveHolderValue}};
+// Deletes the tokens of the other holders of `id`, as part of an exclusive grant to `holder_id`.
+void add_token_deletions(InodeId id, const std::string& holder_id, std::vector<etcd::Operation>& writes) {
+  const std::string prefix = keys::format_lock_token(format_kind_prefix(id, LockKind::kExclusive));
+  const std::string own_prefix = prefix + holder_id + "/";
+  writes.emplace_back(etcd::Delete{prefix, own_prefix});
+  writes.emplace_back(etcd::Delete{etcd::get_prefix_end(own_prefix), etcd::get_prefix_end(prefix)});
 }
 
 etcd::Compare require_no_newer_key(std::string begin, std::string end, etcd::Sequence revision) {
@@ -54,12 +57,19 @@ prometheus::Counter& get_revocation_counter() {
 
 }  // namespace
 
+std::vector<etcd::Compare> require_live_holder(const LockHolder& holder) {
+  const std::string key = keys::format_lock_holder(holder.id);
+  return {etcd::require_create_revision(key, holder.create_revision),
+          {.key = key, .target = etcd::Compare::Target::kValue, .value = keys::kLiveHolderValue}};
+}
+
 // A key that release() has deleted, or that was never created, is dropped too: a proxy may repeat its transaction.
 LockKey::~LockKey() {
-  decltype(locks_.held_locks_)::node_type held_lock;  // Its reclaimed key is destroyed after the mutex is released.
+  decltype(locks_.state_
+               .held_locks)::node_type held_lock;  // Its reclaimed key is destroyed after the mutex is released.
   const MutexLock lock(locks_.mutex_);
-  held_lock = locks_.held_locks_.extract(key_);
-  locks_.dropped_keys_.push_back(key_);
+  held_lock = locks_.state_.held_locks.extract(state_.key);
+  locks_.state_.dropped_keys.push_back(state_.key);
 }
 
 ClusterLocks::ClusterLocks(etcd::KeyValueStore& etcd, Clock& clock, std::string host_name)
@@ -93,10 +103,12 @@ void ClusterLocks::start() {
 
 Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire(InodeId id, const LockRange& range, LockWait* wait,
                                                            const CallContext& context) {
-  std::unique_ptr<LockKey> lock_key = TRY(try_acquire_key({id, get_lock_kind(range), range}, wait, context));
+  const bool has_token = range == LockRange{LockMode::kExclusive};
+  std::unique_ptr<LockKey> lock_key = TRY(try_acquire_key({id, get_lock_kind(range), range, has_token}, wait, context));
   if (!lock_key) return nullptr;
   const MutexLock lock(mutex_);
-  held_locks_[lock_key->key_] = {id, range, lock_key->holder_};
+  state_.held_locks[lock_key->get_key()] = {id, range, lock_key->get_holder(), nullptr,
+                                            lock_key->get_state().token_key};
   return lock_key;
 }
 
@@ -118,26 +130,79 @@ Result<bool> ClusterLocks::has_later_write_lock(InodeId id, etcd::Sequence seque
   });
 }
 
+Result<std::optional<std::vector<etcd::Compare>>> ClusterLocks::check_token(InodeId id, const std::string& token_key,
+                                                                            const CallContext& context) {
+  TRY(reclaim_locks(context));
+  etcd::Transaction read;
+  const auto token_read = read.add_get({token_key});
+  const auto result = TRY(etcd_.execute(read, context));
+  const etcd::KeyValue* token = result.find_key(token_read);
+  if (token == nullptr) return std::nullopt;
+  const std::string holder_id = get_holder_id();
+  // This registration has reclaimed the lock, so any other key is that of a former holder.
+  if (token->value == holder_id && TRY(is_registration_live(context)))
+    return std::vector{etcd::require_present(token_key)};
+  const LockTable table = TRY(LockTable::read(etcd_, id, context));
+  const bool has_other_reader = std::ranges::any_of(table.list_entries(), [&](const LockTable::Entry& entry) {
+    return entry.kind == LockKind::kShared && entry.holder_id != holder_id && entry.holder_id != token->value;
+  });
+  if (has_other_reader) return std::nullopt;
+  const std::string prefix = format_kind_prefix(id, LockKind::kShared);
+  return std::vector{etcd::require_present(token_key),
+                     require_no_newer_key(prefix, etcd::get_prefix_end(prefix), result.revision)};
+}
+
+Result<bool> ClusterLocks::is_registration_live(const CallContext& context) {
+  std::shared_ptr<LockHolder> holder;
+  {
+    const MutexLock lock(mutex_);
+    holder = state_.holder;
+  }
+  if (holder && !holder->is_revoked) TRY(refresh_holder(*holder, context));
+  return holder && !holder->is_revoked;
+}
+
+void ClusterLocks::drop_token(const std::string& token_key) {
+  const MutexLock lock(mutex_);
+  if (!token_key.empty()) state_.dropped_keys.push_back(token_key);
+}
+
 void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context) {
   std::erase(lock_keys, nullptr);
   for (size_t index = lock_keys.size(); index-- > 0;) {
     const MutexLock lock(mutex_);
-    auto held_lock = held_locks_.extract(lock_keys[index]->key_);
+    auto held_lock = state_.held_locks.extract(lock_keys[index]->get_key());
     if (held_lock && held_lock.mapped().reclaimed_key) lock_keys.push_back(std::move(held_lock.mapped().reclaimed_key));
   }
   etcd::Transaction deletion;
-  for (const auto& lock_key : lock_keys) deletion.on_success.emplace_back(etcd::Delete{lock_key->key_});
+  for (const auto& lock_key : lock_keys) {
+    deletion.on_success.emplace_back(etcd::Delete{lock_key->get_key()});
+    const std::string& token_key = lock_key->get_state().token_key;
+    if (!token_key.empty()) deletion.on_success.emplace_back(etcd::Delete{token_key});
+    drop_token(token_key);
+  }
   if (!lock_keys.empty()) std::ignore = etcd_.execute(deletion, context);
 }
 
 void ClusterLocks::start_reaping() {
   const MutexLock lock(mutex_);
-  reaping_end_time_ = clock_.now() + kReapingPeriod;
+  state_.reaping_end_time = clock_.now() + kReapingPeriod;
+}
+
+void ClusterLocks::visit_state(const std::function<void(ClusterLockState&)>& visitor) {
+  const MutexLock lock(mutex_);
+  visitor(state_);
+  unregistration_time_ = clock_.now() + kHandoverTimeout;
+}
+
+uint64_t ClusterLocks::allocate_key_number() {
+  const MutexLock lock(mutex_);
+  return ++state_.key_count;
 }
 
 std::string ClusterLocks::get_holder_id() {
   const MutexLock lock(mutex_);
-  return holder_ ? holder_->id : "";
+  return state_.holder ? state_.holder->id : "";
 }
 
 Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire_key(const KeyRequest& request, LockWait* wait,
@@ -175,7 +240,7 @@ Result<bool> ClusterLocks::is_next_in_queue(const KeyRequest& request, const Loc
   const bool is_blocked = table.is_blocked(query);
   if (wait == nullptr || !request.range.is_exclusive()) return !is_blocked;
 
-  if (wait->queue_entry) query.queue_key = wait->queue_entry->key_;
+  if (wait->queue_entry) query.queue_key = wait->queue_entry->get_key();
   if (wait->is_upgrade && table.has_upgrade_deadlock(query)) {
     return make_error(ErrorCode::kDeadlock, "two hosts wait for each other's lock on inode {}", request.inode_id);
   }
@@ -195,7 +260,8 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(const KeyRequest& requ
   while (true) {
     const std::shared_ptr<LockHolder> holder = TRY(get_or_register_holder(context));
     const std::string holder_key = keys::format_lock_holder(holder->id);
-    const std::string key = format_lock_key(request.inode_id, request.kind, holder->id, ++key_count_, request.range);
+    const std::string key =
+        format_lock_key(request.inode_id, request.kind, holder->id, allocate_key_number(), request.range);
     const etcd::Sequence heartbeat = holder->heartbeat;
     etcd::Transaction transaction{{etcd::require_mod_revision(holder_key, heartbeat), etcd::require_absent(key)},
                                   {etcd::Put{key, holder->id}}};
@@ -214,9 +280,18 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(const KeyRequest& requ
             require_no_newer_key(etcd::get_prefix_end(own_prefix), etcd::get_prefix_end(prefix), checked_revision));
       }
     }
-    auto lock_key = std::make_unique<LockKey>(*this, holder, key);
-    const auto result = TRY(etcd_.execute(transaction, context));
-    lock_key->creation_sequence_ = result.revision;
+    if (check && request.kind == LockKind::kExclusive)
+      add_token_deletions(request.inode_id, holder->id, transaction.on_success);
+    // The format version is known only after a first transaction, such as the registration.
+    const bool has_token = request.has_token && etcd_.get_format_version() >= kMinLockTokenFormatVersion;
+    const std::string token_key = has_token ? keys::format_lock_token(key) : "";
+    if (has_token) transaction.on_success.emplace_back(etcd::Put{token_key, holder->id});
+    auto lock_key =
+        std::make_unique<LockKey>(*this, LockKeyState{.holder = holder, .key = key, .token_key = token_key});
+    const auto reply = etcd_.execute(transaction, context);
+    if (!reply) drop_token(token_key);
+    const etcd::TransactionResult result = TRY(reply);
+    lock_key->state_.creation_sequence = result.revision;
     if (result.succeeded) return lock_key;
 
     const std::vector<etcd::KeyValue>& stored = result.get_keys(stored_holder);
@@ -239,7 +314,7 @@ Result<std::shared_ptr<LockHolder>> ClusterLocks::get_or_register_holder(const C
   {
     const MutexLock lock(mutex_);
     unregistration_time_ = clock_.now() + kIdleHolderTimeout;
-    if (holder_ && !holder_->is_revoked) return holder_;
+    if (state_.holder && !state_.holder->is_revoked) return state_.holder;
   }
   auto holder = std::make_shared<LockHolder>(std::format("{}-{}", generate_random_id(), host_name_));
   const std::string key = keys::format_lock_holder(holder->id);
@@ -249,12 +324,12 @@ Result<std::shared_ptr<LockHolder>> ClusterLocks::get_or_register_holder(const C
   holder->create_revision = result.get_keys(stored_holder).at(0).create_revision;
   holder->heartbeat = holder->create_revision;
   const MutexLock lock(mutex_);
-  if (!holder_ || holder_->is_revoked) {
-    holder_ = std::move(holder);
+  if (!state_.holder || state_.holder->is_revoked) {
+    state_.holder = std::move(holder);
   } else {
-    dropped_keys_.push_back(key);  // Another thread has registered meanwhile.
+    state_.dropped_keys.push_back(key);  // Another thread has registered meanwhile.
   }
-  return holder_;
+  return state_.holder;
 }
 
 Status ClusterLocks::send_heartbeat(LockHolder& holder, const CallContext& context) {
@@ -275,15 +350,18 @@ Result<bool> ClusterLocks::has_key(const std::string& key, const CallContext& co
 }
 
 Status ClusterLocks::record_revocation(LockHolder& holder, const CallContext& context) {
+  if (holder.is_revoked) return {};
   const Status is_same_generation = etcd_.check_sequence(holder.create_revision, context);
   if (!has_error_code(is_same_generation, ErrorCode::kConflict)) TRY(is_same_generation);
+  // The restore may have hidden that the locks had already passed to other hosts.
+  const bool has_timed_out = is_same_generation || TRY(has_key(keys::format_lock_revocation(holder.id), context));
+  if (!has_timed_out) holder.is_lost_in_restore = true;  // First, for a thread that has seen `is_revoked`.
   if (holder.is_revoked.exchange(true)) return {};
-  if (is_same_generation) {
+  if (has_timed_out) {
     get_revocation_counter().Increment();
     spdlog::error("this host lost its file locks: its heartbeats did not reach etcd for {} ms",
                   LockReaper::kHolderTimeout.count());
   } else {
-    holder.is_lost_in_restore = true;
     spdlog::warn("the metadata was restored; this host reclaims its file locks");
   }
   return {};
@@ -294,17 +372,23 @@ Status ClusterLocks::reclaim_locks(const CallContext& context) {
   std::map<std::string, HeldLock> lost_locks;
   {
     const MutexLock lock(mutex_);
-    for (const auto& [key, held_lock] : held_locks_) {
-      if (held_lock.holder->is_lost_in_restore) lost_locks[key] = {held_lock.inode_id, held_lock.range};
+    for (const auto& [key, held_lock] : state_.held_locks) {
+      if (held_lock.holder->is_lost_in_restore)
+        lost_locks[key] = {.inode_id = held_lock.inode_id, .range = held_lock.range, .token_key = held_lock.token_key};
     }
   }
   for (const auto& [key, lost_lock] : lost_locks) {
     std::unique_ptr<LockKey> lock_key =
         TRY(create_key({lost_lock.inode_id, get_lock_kind(lost_lock.range), lost_lock.range}, std::nullopt, context));
+    if (lock_key && !lost_lock.token_key.empty()) {
+      // After the grace period another host may have had the lock.
+      const etcd::Put token{lost_lock.token_key, lock_key->get_holder()->id};
+      TRY(etcd_.execute({{etcd::require_present(keys::kLockGracePeriod)}, {token}}, context));
+    }
     const MutexLock lock(mutex_);
-    const auto held_lock = held_locks_.find(key);
-    if (!lock_key || held_lock == held_locks_.end()) continue;
-    held_lock->second.holder = lock_key->holder_;
+    const auto held_lock = state_.held_locks.find(key);
+    if (!lock_key || held_lock == state_.held_locks.end()) continue;
+    held_lock->second.holder = lock_key->get_holder();
     std::swap(held_lock->second.reclaimed_key, lock_key);
   }
   return {};
@@ -316,8 +400,8 @@ Status ClusterLocks::maintain_own_keys(const CallContext& context) {
   std::vector<etcd::Operation> deletions;
   {
     const MutexLock lock(mutex_);
-    holder = holder_;
-    for (const std::string& key : dropped_keys_) deletions.emplace_back(etcd::Delete{key});
+    holder = state_.holder;
+    for (const std::string& key : state_.dropped_keys) deletions.emplace_back(etcd::Delete{key});
   }
   if (holder && !holder->is_revoked && (!deletions.empty() || clock_.now() >= next_heartbeat_time_)) {
     TRY(send_heartbeat(*holder, context));
@@ -326,7 +410,7 @@ Status ClusterLocks::maintain_own_keys(const CallContext& context) {
   if (deletions.empty()) return {};
   TRY(etcd_.execute_in_batches(deletions, context));
   const MutexLock lock(mutex_);
-  dropped_keys_.erase(dropped_keys_.begin(), dropped_keys_.begin() + std::ssize(deletions));
+  state_.dropped_keys.erase(state_.dropped_keys.begin(), state_.dropped_keys.begin() + std::ssize(deletions));
   return {};
 }
 
@@ -335,9 +419,9 @@ Status ClusterLocks::unregister_if_idle(const CallContext& context) {
   {
     const MutexLock lock(mutex_);
     // Every LockKey and every running request shares the holder.
-    const bool is_unused = holder_.use_count() == 1 && dropped_keys_.empty();
+    const bool is_unused = state_.holder.use_count() == 1 && state_.dropped_keys.empty();
     if (!is_unused || clock_.now() < unregistration_time_) return {};
-    holder = std::move(holder_);
+    holder = std::move(state_.holder);
   }
   TRY(etcd_.execute({require_live_holder(*holder), {etcd::Delete{keys::format_lock_holder(holder->id)}}}, context));
   return {};
@@ -349,7 +433,7 @@ Status ClusterLocks::run_background_pass(const CallContext& context) {
   TRY(unregister_if_idle(context));
   {
     const MutexLock lock(mutex_);
-    if (clock_.now() >= reaping_end_time_) return {};
+    if (clock_.now() >= state_.reaping_end_time) return {};
   }
   return reaper_.run_pass(context);
 }

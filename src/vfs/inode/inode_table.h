@@ -14,7 +14,7 @@ class InodeTable {
   using FileFactory =
       std::function<std::shared_ptr<overlay::OpenFile>(const KernelInodePointer&, metadata::PinnedInode)>;
 
-  InodeTable(const Inode& root, const Options& options, Clock& clock);
+  InodeTable(const Inode& root, const Options& options, Clock& clock, std::function<uint64_t()> get_format_version);
 
   // Adds the directories that the kernel knows from a crashed process, and numbers later nodes from `first_node_id`.
   // Their lookup counts are unknown, so they are never removed. Must precede every other call.
@@ -68,6 +68,8 @@ class InodeTable {
   // For a node whose handles have no descriptor left. Does nothing if it is dirty or in use, or if its open count is
   // no longer `open_count`.
   void supersede_closed_node(KernelInode& node, uint64_t open_count) EXCLUDES(table_.mutex);
+  // Lets the next open of the file get its head beside the handles of `node`, unless it is dirty or locked.
+  void supersede_read_node(KernelInode& node) EXCLUDES(table_.mutex);
 
   // Attributes and commits.
   // `inode` is absent if it was removed.

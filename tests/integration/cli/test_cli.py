@@ -250,6 +250,7 @@ def test_missing_fuse_device_is_named():
         (["cluster", "up", "--dir=D", "--meta=0"], 1, "--meta 0"),
         (["cluster", "up", "--dir=D", "--set=cache.sise=1GiB"], 1, "cache.sise: unknown key"),
         (["cluster", "up", "--dir=D", "--stores=0"], 1, "--stores 0"),
+        (["check-config", "--config=/dev/null", "--set=mount.exact_lock_ranges=true"], 1, "sparsefs merge"),
         (["check-config", "--config=/dev/null", "--set=cache.size=64"], 1, "cache.size: '64' needs a unit"),
         (["check-config", "--config=/dev/null", "--set=metrics.listen_address=9100"], 1, "metrics.listen_address"),
         (["check-config", "--config=/dev/null", '--set=deploy.meta_hosts=["a"]'], 1, "deploy.store_hosts"),
@@ -287,3 +288,9 @@ def test_configuration_page_lists_exactly_the_real_keys():
     documented_keys = set(re.findall(r"^\| `(\w+\.[\w.]+)` \|", page, re.MULTILINE))
     real_keys = set(get_effective_config("--config=/dev/null"))
     assert {key for key in documented_keys if not key.startswith("deploy.")} == real_keys
+
+
+def test_binary_does_not_need_the_custom_io_of_libfuse():
+    """A default build of libfuse 3.18.3 or later fails that call."""
+    contents = BINARY.read_bytes()
+    assert b"fuse_session_mount" in contents and b"fuse_session_custom_io" not in contents
