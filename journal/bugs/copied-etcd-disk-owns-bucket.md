@@ -1,5 +1,10 @@
 # A cluster that was recovered from a copied etcd disk collected the bucket
 
+**Fixed in 0.5.0.** With [the metadata log](../recovery-from-log.md), an etcd that lacks a confirmed update neither commits nor collects, and a recovery brings the later commits back. The test is
+`test_old_etcd_disk_neither_collects_nor_saves_and_recovery_brings_back_later_commits` in `tests/integration/maintenance/test_log_recovery.py`. It remains below format version 5.
+
+The rest describes release 0.4.0.
+
 **Found by.** A model that read release 0.3.0 suspected it, and another reproduced it.
 
 **Symptom.** After `recover --new-cluster` on an old copy, `gc` deleted the original cluster's later commits.

@@ -1,5 +1,10 @@
 # An `fsync` confirmed a commit that a restore had undone
 
+**Fixed in 0.5.0.** A recovery from [the metadata log](../recovery-from-log.md) undoes nothing. If etcd is silent, an idle `fsync` looks for a rollback in the anchor, and fails if that is silent too. The test is
+`test_idle_fsync_asks_the_store_while_etcd_is_silent` in `tests/integration/maintenance/test_log_recovery.py`. It remains below format version 5.
+
+The rest describes release 0.4.0.
+
 **Found by.** A model that tested the system without having written it. Release 0.3.0 has the fault too.
 
 **Symptom.** A job had a file open whose commit was newer than the restored backup. Its `fsync`, `close` and rename

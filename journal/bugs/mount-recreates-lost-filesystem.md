@@ -1,5 +1,10 @@
 # A mount created an empty filesystem after the loss of etcd
 
+**Fixed in 0.5.0.** Only `sparsefs format` [creates a filesystem](../recovery-from-log.md#who-creates-a-filesystem). The test is
+`test_no_process_creates_a_filesystem_on_empty_disks` in `tests/integration/maintenance/test_log_recovery.py`.
+
+The rest describes release 0.4.0.
+
 **Found by.** A model that tested release 0.3.0 without having written it.
 
 **How it showed.** The etcd members started without their disks, then two store nodes with new disks, and then a mount

@@ -1,6 +1,11 @@
 # After a metadata restore, a rename puts an empty file over a checkpoint
 
-**Found by** a model that tested the operator's tools. Release 0.3.0 has the fault too. It is open.
+**Fixed in 0.5.0.** A [rollback](../recovery-from-log.md#rollback) writes an `unsynced/` key for each commit that it undoes, so the rename gives `EIO`. That error also hits one harmless rename of such a file. The test is
+`test_rename_fails_for_a_closed_file_whose_commit_a_rollback_has_undone` in `tests/integration/maintenance/test_log_recovery.py`. It remains below format version 5.
+
+The rest describes release 0.4.0.
+
+**Found by** a model that tested the operator's tools. Release 0.3.0 has the fault too.
 
 **Symptom.** With the default policy, a backup was taken while a temporary file had no commit. A job synced and closed that file, and the backup was restored.
 The job's rename then succeeded, and replaced an intact checkpoint by an empty file. The old contents stay in the history. With `commit=fsync` the rename gives `EIO`.

@@ -1,5 +1,10 @@
 # A sweep of the bucket outlived a restore
 
+**Fixed in 0.5.0.** With [the metadata log](../recovery-from-log.md), a recovery needs no chunk that a sweep has condemned, and a rollback copies those that it needs. Nothing waits. The test is
+`test_deletion_that_is_delayed_past_a_rollback_deletes_nothing` in `tests/integration/maintenance/test_log_recovery.py`. It remains below format version 5.
+
+The rest describes release 0.4.0.
+
 **Found by.** A model that tested release 0.3.0 without having written it.
 
 **Symptom.** A throttled sweep from before a rollback deleted the chunks of the restored file, and so of later commits.

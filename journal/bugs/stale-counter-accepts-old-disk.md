@@ -1,5 +1,10 @@
 # A stale owner counter accepted an old copy of etcd's disk
 
+**Fixed in 0.5.0.** With [the metadata log](../recovery-from-log.md), an etcd that lacks a confirmed update neither commits nor collects, and a recovery brings the later commits back. The test is
+`test_old_etcd_disk_neither_collects_nor_saves_and_recovery_brings_back_later_commits` in `tests/integration/maintenance/test_log_recovery.py`. It remains below format version 5.
+
+The rest describes release 0.4.0.
+
 **Found by** a model that tested the [owner counter](copied-etcd-disk-owns-bucket.md).
 
 **Symptom.** An etcd that started from a copy from before the last backup collected that backup's data.

@@ -1,5 +1,10 @@
 # `status` accepted two recovered clusters as one
 
+**Fixed in 0.5.0.** With [the metadata log](../recovery-from-log.md), the second recovery has every confirmed commit of the first, which then confirms none. The test is
+`test_second_recovery_has_every_commit_of_the_first_which_then_confirms_none` in `tests/integration/maintenance/test_log_recovery.py`. It remains below format version 5.
+
+The rest describes release 0.4.0.
+
 **Found by.** A model that tested release 0.3.0 without having written it.
 
 **How it showed.** `recover --new-cluster` ran on both survivors of five members. `status` printed 5 of 5, while the
