@@ -19,8 +19,9 @@ VISIBILITY_SECONDS = 10
 class FileAnalysis:
     """The checks of one hot file. Times of different processes are compared with a tolerance of `clock_skew`."""
 
-    def __init__(self, file: str, calls: list[Call], clock_skew: float, report: Report):
+    def __init__(self, file: str, calls: list[Call], faults: FaultLog, clock_skew: float, report: Report):
         self._file = file
+        self._faults = faults
         self._clock_skew = clock_skew
         self._report = report
         self._calls_by_kind: dict[str, list[Call]] = defaultdict(list)
@@ -190,8 +191,22 @@ class FileAnalysis:
     def _check_contents(self, session: SessionModel) -> None:
         """Requires one base that explains all revisions and reads."""
         heads = self._find_possible_heads(session.open_call)
-        if all(find_mismatch(session, head.content) for head in heads):
+        if not all(find_mismatch(session, head.content) for head in heads):
+            return
+        if self._may_have_undone_base(session):
+            self._report.counts["sessions on an unconfirmed revision that a recovery undid"] += 1
+        else:
             self._diagnose_mismatch(session, heads)
+
+    def _may_have_undone_base(self, session: SessionModel) -> bool:
+        """Whether the session may have opened the commit of a failed flush. It must then have committed nothing."""
+        opening, may_precede_recovery = session.open_call, self._faults.may_precede_recovery
+        failures = (flush for other in self._sessions for flush in other.flushes if flush["error"])
+        return (
+            not session.revisions
+            and may_precede_recovery(opening)
+            and any(flush["start"] < opening["end"] and may_precede_recovery(flush) for flush in failures)
+        )
 
     def _diagnose_mismatch(self, session: SessionModel, heads: list[Revision]) -> None:
         context = f"session {session.id} at {session.open_call['start']:.3f}, heads {[h.sequence for h in heads]}"
@@ -262,9 +277,44 @@ def remove_reads_after_shutdown(calls: list[Call], faults: FaultLog) -> list[Cal
     return [call for call in calls if not may_follow_discard(call)]
 
 
-def check_sessions(calls: list[Call], clock_skew: float, report: Report) -> None:
+def remove_undone_revisions(calls: list[Call], faults: FaultLog, report: Report) -> list[Call]:
+    """A commit is visible before it is confirmed, and a recovery may undo it. If its flush had succeeded, the rule
+    `flush-commits` reports that it is missing. `calls` are those of one file.
+    """
+    listings = [call for call in calls if call["kind"] == "list_history" and not call["error"]]
+    first_listings: dict[int, Call] = {}
+    for listing in listings:
+        for entry in listing["new_entries"]:
+            first_listings.setdefault(entry["sequence"], listing)
+    undone = set()
+    for fault in faults.recoveries:
+        later = next((listing for listing in listings if listing["start"] > fault["end"]), None)
+        if not later:
+            continue
+        retained = {*later["sequences"], *later["draft_sequences"]}
+        undone |= {
+            sequence
+            for sequence, listing in first_listings.items()
+            if listing["start"] < fault["end"] and faults.may_precede_recovery(listing) and sequence not in retained
+            if sequence > min(later["sequences"], default=0)  # Otherwise it was trimmed.
+        }
+    if undone:
+        report.counts["unconfirmed revisions that a recovery undid"] += len(undone)
+
+    def remove_from_listing(call: Call) -> Call:
+        if "new_entries" not in call:
+            return call
+        keys = ("sequences", "draft_sequences", "synced_sequences")
+        lists = {key: [sequence for sequence in call[key] if sequence not in undone] for key in keys}
+        return call | lists | {"new_entries": [e for e in call["new_entries"] if e["sequence"] not in undone]}
+
+    return [remove_from_listing(call) for call in calls if call.get("sequence") not in undone] if undone else calls
+
+
+def check_sessions(calls: list[Call], faults: FaultLog, clock_skew: float, report: Report) -> None:
     for file in sorted({call["file"] for call in calls if "file" in call}):
-        FileAnalysis(file, [call for call in calls if call.get("file") == file], clock_skew, report).run_checks()
+        file_calls = remove_undone_revisions([call for call in calls if call.get("file") == file], faults, report)
+        FileAnalysis(file, file_calls, faults, clock_skew, report).run_checks()
     check_published_file(calls, report)
     if not report.counts["revisions"]:
         report.add_violation("progress", "the records contain no revision")
@@ -288,7 +338,7 @@ def analyze_calls(calls_by_workload: dict[str, list[Call]], faults: list[Call], 
     for workload, unsorted_calls in calls_by_workload.items():
         calls = sorted(unsorted_calls, key=lambda call: call["start"])
         if workload == SESSION_WORKLOAD:
-            check_sessions(remove_reads_after_shutdown(calls, fault_log), clock_skew, report)
+            check_sessions(remove_reads_after_shutdown(calls, fault_log), fault_log, clock_skew, report)
         else:
             check_workload(workload, calls, fault_log, clock_skew, report)
         check_errors(workload, calls, fault_log, report)

@@ -9,6 +9,8 @@ from checker.records import AUDITOR_INDEX, Call, get_process_index
 from checker.report import Report
 
 RECOVERY_SECONDS = 30  # Calls may still fail this long after a fault ends.
+UNCONFIRMED_SECONDS = 2  # An update can be visible this long before the metadata log has it.
+RECOVERY_FAULT_NAMES = ("erase_etcd_disks", "restore_old_etcd_disks", "fork_recovery")
 FAULT_ERRORS = {"EIO", "ENOSPC", "ENOTCONN", "ECONNABORTED", "UNFINISHED"}
 DISCARD_ERRORS = {*FAULT_ERRORS, "ESTALE"}
 DESCRIPTOR_CALL_KINDS = {"write", "read", "truncate", "stat", "fsync", "close"}  # Of the workload `sessions`.
@@ -20,12 +22,20 @@ class FaultLog:
     def __init__(self, faults: list[Call]):
         self._is_recorded = bool(faults)
         self.worker_kills = [fault for fault in faults if fault["name"].startswith("kill_worker")]
+        self.recoveries = [fault for fault in faults if fault["name"].startswith(RECOVERY_FAULT_NAMES)]
         # A handover excuses no error.
         self._cluster_faults = [fault for fault in faults if not fault["name"].startswith(("kill_worker", "hand_over"))]
 
     def may_affect_cluster(self, start: float, end: float) -> bool:
         return not self._is_recorded or any(
             fault["start"] < end and start < fault["end"] + RECOVERY_SECONDS for fault in self._cluster_faults
+        )
+
+    def may_precede_recovery(self, call: Call) -> bool:
+        """Whether `call` may have made or seen an unconfirmed update, which a recovery then undid."""
+        return any(
+            fault["start"] - UNCONFIRMED_SECONDS < call["end"] and call["start"] < fault["end"]
+            for fault in self.recoveries
         )
 
     def may_have_killed(self, call: Call) -> bool:
@@ -162,6 +172,8 @@ def check_errors(workload: str, calls: list[Call], faults: FaultLog, report: Rep
     check_failed_sessions(calls, faults, report)
     session_starts = {call.get("session"): call["start"] for call in calls if call["kind"] == "open"}
     session_starts.pop(None, None)
+    undone_sessions = {c.get("session") for c in calls if c["kind"] == "open" and faults.may_precede_recovery(c)}
+    undone_sessions -= {c["session"] for c in calls if c["kind"] == "close_unchecked" and not c["error"]}
     for call in calls:
         if not call["error"] or call["kind"] == "final_audit":
             continue
@@ -174,6 +186,10 @@ def check_errors(workload: str, calls: list[Call], faults: FaultLog, report: Rep
             continue  # A mount that is shutting down refuses new changes.
         if call["error"] in ("EINTR", "ENOMEM") and may_look_up_path(call) and faults.has_mount_crash(call):
             continue  # Any other error of a running lookup would make the kernel detach bind mounts.
+        if (workload, call["kind"], call["error"]) == ("saves", "replace", "ENOENT") and call[
+            "session"
+        ] in undone_sessions:
+            continue  # No commit has confirmed the creation of the temporary file.
         if call["error"] == "UNFINISHED" and faults.may_have_killed(call):
             continue
         is_explained = faults.may_affect_cluster(session_starts.get(call.get("session"), call["start"]), call["end"])

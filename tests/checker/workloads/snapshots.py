@@ -84,5 +84,6 @@ def check_calls(calls: list[Call], faults: FaultLog, clock_skew: float, report: 
     for tree_id in (call["session"] for call in calls if call["kind"] == "create_snapshot" and not call["error"]):
         if tree_id not in deletions and tree_id not in read_ids:
             report.add_violation("snapshot", f"snapshot {tree_id} was not deleted, and the final audit lacks it")
-        if tree_id in deletions and not deletions[tree_id]["error"] and tree_id in read_ids:
+        deletion = deletions.get(tree_id)
+        if deletion and not deletion["error"] and tree_id in read_ids and not faults.may_precede_recovery(deletion):
             report.add_violation("snapshot", f"snapshot {tree_id} exists after its deletion")

@@ -266,3 +266,28 @@ def test_only_a_discard_at_a_shutdown_hides_acknowledged_writes(
     calls[7].update(close_fields)
     faults = [create_call(1, "fault", 12, 17, name="stop_busy_mount", targets=["mount-0"]) | fault_fields]
     assert find_violated_rules(calls, revisions, faults=faults) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("flush_error", "fault_name", "expected_rules"),
+    [
+        ("EIO", "erase_etcd_disks:meta:all", set()),
+        ("EIO", "kill_nodes:meta:all", {"exact-read"}),
+        (None, "erase_etcd_disks:meta:all", {"exact-read", "flush-commits"}),
+    ],
+)
+def test_only_a_recovery_may_undo_a_visible_commit_and_only_if_its_flush_failed(
+    flush_error, fault_name, expected_rules
+):
+    calls, revisions = create_valid_history()
+    reader = SECOND_HOST + 10
+    later_calls = [
+        create_call(20, "open", 30, session=20),
+        create_write(21, 20, 32, 33, 0, 1),
+        create_call(22, "close", 34, 40, session=20, is_flush=True, is_last=True, error=flush_error),
+        create_call(reader, "open", 35, session=reader),
+        create_call(reader + 1, "read", 37, session=reader, range=(0, 1), extents=[(0, 1, 21)]),
+    ]
+    calls |= {call["id"]: call for call in later_calls}
+    fault = create_call(0, "fault", 36, 50, name=fault_name, targets=[])
+    assert find_violated_rules(calls, revisions, faults=[fault]) == expected_rules
