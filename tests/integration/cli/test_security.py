@@ -56,7 +56,7 @@ def test_every_data_port_requires_a_certificate_of_the_cluster(shared_cluster, t
     run_sparsefs("certificate", "issue", "--ca", tmp_path / "other-ca", "--output", tmp_path / "foreign", "new-host")
     for node in shared_cluster.list_nodes():
         addresses = list_listening_addresses(node) - {node["metrics_address"]}
-        assert len(addresses) == {"meta": 2, "store": 1, "mount": 1, "maintenance": 0}[node["role"]]
+        assert len(addresses) == {"meta": 3, "store": 1, "mount": 1, "maintenance": 0}[node["role"]]
         for address in addresses:
             assert address.split(":")[0] == node["metrics_address"].split(":")[0]
             assert request_version(address, ca_directory / "ca.pem", tmp_path / "member") >= 200
