@@ -140,6 +140,7 @@ struct EtcdClient::State {
       const KnownGeneration known = get_generation();
       TRY(check_read_sequences(transaction, known.generation));
       const TransactionCodec codec(known);
+      const Sequence seen_revision = last_revision;
       std::optional<LoggedTransaction> logged;
       if (known.generation.min_format_version >= kMinLogFormatVersion && !options.is_restorer) {
         logged.emplace(transaction, std::max(last_revision.load(), known.generation.sequence_offset));
@@ -153,6 +154,12 @@ struct EtcdClient::State {
         return make_error(ErrorCode::kNoSpace, "etcd at {}: the database has reached meta_node.quota", endpoint);
       }
       if (!reply.changed_generation) {
+        // The log's refusal reaches a mount only after seconds, in which it would show outdated files.
+        if (logged && reply.result.revision < seen_revision) {
+          return make_error(ErrorCode::kUnavailable,
+                            "etcd at {} has gone back from sequence {} to {}; waiting for `sparsefs metadata restore`",
+                            endpoint, seen_revision, reply.result.revision);
+        }
         if (logged) logged->extract_record(reply.result);
         return verify_checksums(std::move(reply.result), endpoint);
       }
@@ -277,6 +284,11 @@ Status EtcdClient::check_sequence(Sequence sequence, const CallContext& context)
   return make_error(ErrorCode::kConflict,
                     "sequence {} is from before a metadata restore, or from another etcd cluster than that at {}",
                     sequence, state_->options.endpoints.front());
+}
+
+Status EtcdClient::check_no_rollback(Sequence sequence, const CallContext& context) {
+  return rollback_check_ && get_format_version() >= kMinLogFormatVersion ? rollback_check_(sequence, context)
+                                                                         : Status();
 }
 
 uint64_t EtcdClient::get_format_version() { return state_->get_generation().generation.min_format_version; }
