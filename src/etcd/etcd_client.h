@@ -40,7 +40,7 @@ class EtcdClient final : public KeyValueStore {
   void set_availability(Status availability);
   // Also applies to the retries of running calls.
   void set_endpoints(std::vector<std::string> endpoints);
-  // Call it before the first transaction. A client without a confirmer writes records, but waits for none.
+  // Call it while no transaction runs. A client without a confirmer writes records, but waits for none.
   void set_log_confirmer(LogConfirmer confirmer);
   // Supplies check_no_rollback(). Call it before that.
   void set_rollback_check(RollbackCheck check) { rollback_check_ = std::move(check); }

@@ -92,6 +92,10 @@ class MountCommand : public ServerCommand {
     connection.etcd->set_rollback_check(
         std::bind_front(&maintenance::MetadataLog::check_no_rollback, connection.log.get()));
     TRY(connection.log->prepare_store({make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
+    maintenance::ReclaimingStore store(*connection.store, *connection.etcd);
+    connection.etcd->set_log_confirmer([&](const etcd::LogPosition& record, const CallContext& context) {
+      return store.run_put([&] { return connection.log->confirm_record(record, context); }, context);
+    });
     etcd::EtcdClient monitor_etcd(*connection.http, config.etcd);
     const std::jthread member_discovery =
         etcd::start_member_discovery(*connection.http, {connection.etcd.get(), &monitor_etcd}, config.etcd.endpoints);
@@ -100,7 +104,6 @@ class MountCommand : public ServerCommand {
                                            std::bind_front(&etcd::EtcdClient::set_availability, connection.etcd.get()),
                                            monitor_stop_token);
     });
-    maintenance::ReclaimingStore store(*connection.store, *connection.etcd);
     const fuse::MountServices services{config.tls, config.cache, *connection.http, *connection.etcd, store};
     const auto report_readiness = [&] {
       on_ready();

@@ -31,10 +31,11 @@ class ReclaimingStore final : public store::ChunkStore {
   bool has_pending_move() const override { return store_.has_pending_move(); }
   Result<store::StoreUsage> get_usage(const CallContext& context) override { return store_.get_usage(context); }
 
+  // Repeats `put` after a collection if it fails with kNoSpace.
+  Status run_put(const std::function<Status()>& put, const CallContext& context);
+
  private:
   class ReclaimingChunk;
-
-  Status run_put(const std::function<Status()>& put, const CallContext& context);
 
   store::ChunkStore& store_;
   etcd::KeyValueStore& etcd_;
