@@ -47,6 +47,7 @@ Status check_metadata_log(const Connection& connection, const CallContext& conte
     return {};
   }
   report.details["log"]["sequence"] = state->last_record.sequence;
+  report.details["log"]["upload_ids"] = state->list_upload_ids();
   report.summary.push_back(std::format("Metadata log: complete up to sequence {}.", state->last_record.sequence));
   return describe_comparison(*connection.etcd, context, report);
 }

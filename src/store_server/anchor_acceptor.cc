@@ -140,7 +140,7 @@ Status AnchorAcceptor::write_state(const store::AcceptorState& state) {
 
 store::AcceptorReply AnchorAcceptor::make_reply(const store::AcceptorRequest& request) const {
   store::AcceptorReply reply = state_.make_reply(request);
-  const Status disk_status = health_.check_usable();
+  const Status disk_status = health_.check_not_failed();  // A hung disk acknowledges no write by itself.
   reply.disk_error = disk_status ? open_error_ : disk_status.error().message;
   reply.is_catching_up = is_catching_up_ && open_error_.empty();
   return reply;

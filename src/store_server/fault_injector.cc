@@ -39,9 +39,8 @@ void FaultInjector::set_faults(const store::NodeFaults& faults) {
 }
 
 bool FaultInjector::is_stalled(store::Operation operation) const {
-  using enum store::Operation;
-  return ((operation == kPut || operation == kProbe || operation == kAnchorUpdate) && faults_.stall_puts) ||
-         (operation == kGet && faults_.stall_gets);
+  return ((operation == store::Operation::kPut || operation == store::Operation::kProbe) && faults_.stall_puts) ||
+         (operation == store::Operation::kGet && faults_.stall_gets);
 }
 
 // Leaves in `task` whatever is dropped, so that it is destroyed after the lock is released.

@@ -97,8 +97,12 @@ Result<maintenance::FsckReport> run_check(const config::Config& config, const ma
   }
   if (report.damaged_revisions.empty() && scope.inode_id == metadata::kRootInodeId && scope.snapshot_id == 0 &&
       connection.etcd->get_format_version() >= etcd::kMinLogFormatVersion) {
-    TRY(maintenance::verify_log_chunks(*TRY(connection.log->open_writer(contexts.make_context())), *connection.store,
-                                       contexts));
+    maintenance::LogWriter& writer = *TRY(connection.log->open_writer(contexts.make_context()));
+    const store::ChunkHealth health = TRY(maintenance::verify_log_chunks(writer, *connection.store, contexts));
+    if (!health.is_healthy()) {
+      report.damaged_revisions.push_back(
+          {{metadata::CollectionRoot::Kind::kImage}, health.is_readable, health.problem, "(metadata log)"});
+    }
   }
   return report;
 }

@@ -6,8 +6,8 @@
 
 namespace sparsefs::maintenance {
 
-// Reads every fragment of the log's checkpoint and segments. Fails with kCorrupt if a chunk is lost or lacks
-// redundancy.
-Status verify_log_chunks(LogWriter& writer, store::StoreBackend& store, const ContextFactory& contexts);
+// Reads every fragment of the log's checkpoint and segments, up to the first chunk that is lost or lacks redundancy.
+Result<store::ChunkHealth> verify_log_chunks(LogWriter& writer, store::StoreBackend& store,
+                                             const ContextFactory& contexts);
 
 }  // namespace sparsefs::maintenance

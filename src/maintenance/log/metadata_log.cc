@@ -122,7 +122,9 @@ void MetadataLog::run_compactions(const std::stop_token& stop_token) {
     }
     const Status deletion =
         writer.delete_appended_records(is_idle ? 1 : kMinDeletedRecordCount, contexts.make_context());
-    const Status compaction = compact_log_tail(writer, options_, contexts.make_context());
+    // Nobody waits for the appends of an idle log, so it needs no small segments.
+    const size_t max_tail_size = is_idle ? store::kMaxAnchorSize / 4 : options_.max_tail_size;
+    const Status compaction = compact_log_tail(writer, {.max_tail_size = max_tail_size}, contexts.make_context());
     handle_outcome("a compaction", deletion ? compaction : deletion, has_failed, kCompactionRetryDelay, stop_token);
   }
 }

@@ -22,6 +22,7 @@ from harness.cluster import BINARY, Cluster, format_overrides, verify_delta_cycl
 from harness.minio_server import ACCESS_KEY, SECRET_KEY
 from harness.s3_proxy import S3Proxy, format_error_document
 from support.cold_files import KIB, MIB, CounterDelta, check_range, publish_file, run_in_threads
+from support.etcd_members import run_status
 from support.maintenance_support import assert_committed, collect_garbage, get_maintenance_metric, run_fsck
 
 
@@ -115,18 +116,28 @@ def test_request_without_a_reply_ends_at_the_deadline_or_a_stop_request(start_s3
         release.set()
 
 
+def list_garbage(minio, prefix):
+    """Returns the keys of put_garbage() that are left. The metadata log has chunks too."""
+    return [key for key in minio.list_objects(f"{prefix}/chunks/") if key.endswith("-1")]
+
+
+def list_objects_outside_log(cluster, minio, prefix):
+    upload_ids = wait_until(lambda: run_status(cluster)["log"].get("upload_ids"), "a checkpoint")
+    suffixes = ("/anchor", *(f"-{upload_id}" for upload_id in upload_ids))
+    return {key: size for key, size in minio.list_objects(prefix).items() if not key.endswith(suffixes)}
+
+
 def test_sweep_pages_through_shards_and_keeps_other_objects(start_s3_cluster, minio, prefix, proxy):
     cluster = start_s3_cluster()
     contents = publish_file(cluster.mounts[0] / "file", 9 * MIB)
     for name in ("notes.txt", "chunks/00/notes.txt", f"chunks/00/{'0' * 62}-01", f"chunks/00/{'0' * 62}-{2**63}"):
         minio.send_request("PUT", f"{prefix}/{name}", b"x")
     put_garbage(minio, f"{prefix}/chunks/nested", ["0" * 64])
-    expected_objects = minio.list_objects(prefix)
+    expected_objects = list_objects_outside_log(cluster, minio, prefix)
     chunk_ids = [f"00{index:062x}" for index in range(1010)] + [f"{index:02x}{'f' * 62}" for index in range(0, 256, 5)]
     put_garbage(minio, prefix, chunk_ids)
     assert collect_garbage(cluster)["deleted_bytes"] == len(chunk_ids)
-    [counter_object] = minio.list_objects(f"{prefix}/owners/").items()
-    assert minio.list_objects(prefix) == expected_objects | dict([counter_object])
+    assert list_objects_outside_log(cluster, minio, prefix) == expected_objects
     assert any("continuation-token" in request.target for request in proxy.requests)
     assert_committed(cluster, "file", contents)
 
@@ -145,7 +156,7 @@ def test_large_store_is_swept_by_shards_that_a_directory_bucket_can_list(start_s
 
     proxy.intercept = list_without_end
     assert collect_garbage(cluster)["deleted_bytes"] == len(keys)
-    assert not minio.list_objects(f"{prefix}/chunks/")
+    assert not list_garbage(minio, prefix)
 
 
 def test_batch_delete_checks_the_result_of_each_key(start_s3_cluster, minio, prefix, proxy):
@@ -161,7 +172,7 @@ def test_batch_delete_checks_the_result_of_each_key(start_s3_cluster, minio, pre
     assert "AccessDenied" in message and keys[1] in message
     collect_garbage(cluster)
     assert not replies
-    assert list(minio.list_objects(f"{prefix}/chunks/")) == keys[:1], "only the key that failed is sent again"
+    assert list_garbage(minio, prefix) == keys[:1], "only the key that failed is sent again"
 
 
 def test_fsck_names_files_with_damaged_or_missing_objects(start_s3_cluster, minio, prefix):
@@ -204,14 +215,14 @@ def test_good_copy_replaces_an_object_with_one_flipped_bit(start_s3_cluster, min
 def test_prefix_is_bound_to_one_cluster(start_s3_cluster, minio, prefix):
     owner = start_s3_cluster(mounts=1)
     publish_file(owner.mounts[0] / "file", MIB)
-    expected_objects = minio.list_objects(prefix)
+    expected_objects = list_objects_outside_log(owner, minio, prefix)
     empty = start_s3_cluster(mounts=0)
     assert "belongs to another cluster" in run_failing_command(empty, "gc")
     foreign = start_s3_cluster({"s3.prefix": f"foreign/{prefix}"}, mounts=1)
     assert "does not hold this cluster's marker" in run_failing_command(foreign, "gc", {"s3.prefix": prefix})
     assert "check s3.endpoint, s3.bucket and s3.prefix" in run_failing_command(owner, "gc", {"s3.prefix": "mistyped"})
     assert "keeps its chunks in S3" in run_failing_command(owner, "gc", {"store.backend": "nodes"})
-    assert minio.list_objects(prefix) == expected_objects
+    assert list_objects_outside_log(owner, minio, prefix) == expected_objects
 
     marker_key = f"{prefix}/cluster.json"
     marker = json.loads(minio.send_request("GET", marker_key))
@@ -234,7 +245,7 @@ def test_running_collector_stops_deleting_when_the_marker_changes(start_s3_clust
     failure_metric = 'maintenance_failures_total{task="collection"}'
     failure_count = get_maintenance_metric(cluster, failure_metric)
     wait_until(lambda: get_maintenance_metric(cluster, failure_metric) > failure_count + 1, "another refused sweep")
-    assert list(minio.list_objects(f"{prefix}/chunks/")) == keys
+    assert list_garbage(minio, prefix) == keys
 
 
 def test_wrong_settings_are_named_at_startup(start_s3_cluster, minio, tmp_path):
