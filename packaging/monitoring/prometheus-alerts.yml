@@ -76,6 +76,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The disk of store node {{ $labels.instance }} has failed or is hung."}
+      - alert: SparsefsAnchorMemberMissing
+        expr: sparsefs_anchor_working_members < sparsefs_anchor_members
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The anchor lacks a member, and no store node can take its place."}
       - alert: SparsefsSlowDeletions
         expr: sparsefs_node_deletion_load > 0.5 and rate(sparsefs_node_swept_bytes_total[30m]) > 0
         for: 30m

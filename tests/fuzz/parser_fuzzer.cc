@@ -22,6 +22,7 @@
 #include "metadata_server/raft_log.h"
 #include "net/http2_session.h"
 #include "net/http_codec.h"
+#include "store/anchor/paxos_codec.h"
 #include "store/cluster/group_summary.h"
 #include "store/cluster/node_faults.h"
 #include "store/cluster/protocol.h"
@@ -77,6 +78,24 @@ void parse_fragment_record(const Buffer& input) {
   if (!hashes) return;
   const auto blocks = format::VerifiedBlocks::verify(id->layout.chunk, *hashes, 0, record->payload);
   CHECK(!blocks || id->layout.chunk != kChunkRef || std::ranges::equal(blocks->data().span(), kChunk.data().span()));
+}
+
+// The input is the payload of a frame, since a fuzzer would not find its checksum.
+void parse_anchor_messages(const Buffer& input) {
+  std::ignore = store::parse_checked_frame(input.span());
+  format::ByteEncoder payload;
+  payload.write_bytes(input.span());
+  const Buffer frame = store::make_checked_frame(payload);
+  std::ignore = store::decode_acceptor_reply(frame.span());
+  std::ignore = store::decode_acceptor_state(frame.span());
+  if (const auto request = store::decode_acceptor_request(frame.span())) {
+    CHECK(std::ranges::equal(store::encode_acceptor_request(*request).span(), frame.span()));
+  }
+}
+
+Buffer make_anchor_request() {
+  const Buffer frame = store::encode_acceptor_request({.vote = store::make_founding_vote({1, "name", "host:1"})});
+  return Buffer::copy_from(*store::parse_checked_frame(frame.span()));
 }
 
 void parse_store_messages(const Buffer& input) {
@@ -251,6 +270,7 @@ std::vector<Parser> list_parsers() {
         store::encode_cell_listing({{fragment}, {1}}), store::encode_verify_request({1, {4, 2}, {kChunkRef}}),
         store::encode_summaries(std::array{store::Summary{1, {2, 3}}}, 2),
         concatenate(store::SweepFilter({9, {3}}, 1).encode({0, 1}))}},
+      {parse_anchor_messages, {make_anchor_request()}},
       {parse_json_messages,
        {store::encode_json_message(store::RepairRequest{}), store::encode_json_message(store::NodeFaults{}),
         make_buffer(metadata::encode_commit({2, "id", {{{5, 5, 1, kChunkRef}, 3}}})),

@@ -49,7 +49,7 @@ void AnchorRecord::encode(format::ByteEncoder& encoder) const {
   encoder.write_fixed(number);
   encoder.write_varint(write_ids.size());
   for (const WriteId write_id : write_ids) encoder.write_fixed(write_id);
-  write_sized_string(encoder, content);
+  encoder.write_string(content);
 }
 
 AnchorRecord AnchorRecord::decode(format::ByteDecoder& decoder) {
@@ -57,7 +57,7 @@ AnchorRecord AnchorRecord::decode(format::ByteDecoder& decoder) {
   record.number = decoder.read_fixed<uint64_t>();
   record.write_ids.resize(decoder.read_varint(kMaxWriteIdCount));
   for (WriteId& write_id : record.write_ids) write_id = decoder.read_fixed<WriteId>();
-  record.content = read_sized_string(decoder);
+  record.content = decoder.read_string();
   return record;
 }
 
@@ -100,17 +100,6 @@ Result<ByteSpan> parse_checked_frame(ByteSpan bytes) {
     if (compute_crc32c(payload) == checksum) return payload;
   }
   return make_error(ErrorCode::kCorrupt, "{} bytes of anchor data fail their checksum", bytes.size());
-}
-
-void write_sized_string(format::ByteEncoder& encoder, std::string_view text) {
-  encoder.write_varint(text.size());
-  encoder.write_bytes(as_byte_span(text));
-}
-
-std::string read_sized_string(format::ByteDecoder& decoder) {
-  std::string text(decoder.read_varint(std::min(kMaxAnchorSize, decoder.get_remaining_size())), '\0');
-  for (char& byte : text) byte = static_cast<char>(decoder.read_fixed<uint8_t>());
-  return text;
 }
 
 }  // namespace sparsefs::store

@@ -51,7 +51,4 @@ Buffer make_checked_frame(const format::ByteEncoder& payload);
 // Returns the payload of the frame at the start of `bytes`. Fails with kCorrupt.
 Result<ByteSpan> parse_checked_frame(ByteSpan bytes);
 
-void write_sized_string(format::ByteEncoder& encoder, std::string_view text);
-std::string read_sized_string(format::ByteDecoder& decoder);
-
 }  // namespace sparsefs::store

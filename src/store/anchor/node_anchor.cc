@@ -21,7 +21,8 @@ class NodeAnchor final : public Anchor {
       : client_(http, std::move(map), std::move(source)), membership_(client_, parity_count) {}
 
   Status prepare_store(const CallContext& context) override {
-    const TimedMutexLock lock(mutex_, TRY(mutex_.lock(context)));
+    auto ownership = TRY(mutex_.lock(context));
+    const TimedMutexLock lock(mutex_, std::move(ownership));
     return membership_.found_anchor(context);
   }
 
@@ -32,7 +33,8 @@ class NodeAnchor final : public Anchor {
   }
 
   Result<AnchorValue> read(const CallContext& context) override {
-    const TimedMutexLock lock(mutex_, TRY(mutex_.lock(context)));
+    auto ownership = TRY(mutex_.lock(context));
+    const TimedMutexLock lock(mutex_, std::move(ownership));
     return TRY(client_.run_operation(ReadOperation(), context))->record.get_value();
   }
 
@@ -40,14 +42,16 @@ class NodeAnchor final : public Anchor {
                                          const CallContext& context) override {
     const ScopedTimer timer(get_swap_histogram());
     TRY(check_anchor_size(content));
-    const TimedMutexLock lock(mutex_, TRY(mutex_.lock(context)));
+    auto ownership = TRY(mutex_.lock(context));
+    const TimedMutexLock lock(mutex_, std::move(ownership));
     const WriteId write_id = generate_nonzero_id();
     TRY(client_.run_operation(SwapOperation{expected, write_id, std::string(content)}, context));
     return make_swap_result(client_.get_swap_outcome(), expected, write_id);
   }
 
   Result<AnchorValue> read_surviving_value(const CallContext& context) override {
-    const TimedMutexLock lock(mutex_, TRY(mutex_.lock(context)));
+    auto ownership = TRY(mutex_.lock(context));
+    const TimedMutexLock lock(mutex_, std::move(ownership));
     client_.refresh_map(context);
     // The second survey adds the members that the map lacks.
     for (int count = 0; count < 2; ++count) client_.survey_nodes(context.with_timeout(kSurvivorTimeout / 2));
@@ -57,12 +61,14 @@ class NodeAnchor final : public Anchor {
 
   Result<AnchorVersion> force_create(std::string_view content, const CallContext& context) override {
     TRY(check_anchor_size(content));
-    const TimedMutexLock lock(mutex_, TRY(mutex_.lock(context)));
+    auto ownership = TRY(mutex_.lock(context));
+    const TimedMutexLock lock(mutex_, std::move(ownership));
     return membership_.replace_anchor(content, context);
   }
 
   Result<AnchorHealth> check_health(const CallContext& context) override {
-    const TimedMutexLock lock(mutex_, TRY(mutex_.lock(context)));
+    auto ownership = TRY(mutex_.lock(context));
+    const TimedMutexLock lock(mutex_, std::move(ownership));
     const VotePointer vote = TRY(client_.run_operation(ReadOperation(), context));
     TRY(vote->record.get_value());
     return membership_.check_members(vote->members, context);

@@ -8,7 +8,7 @@ class Writer {
  public:
   void visit(uint64_t value) { encoder.write_fixed(value); }
   void visit(bool value) { encoder.write_varint(value ? 1 : 0); }
-  void visit(const std::string& text) { write_sized_string(encoder, text); }
+  void visit(const std::string& text) { encoder.write_string(text); }
   void visit(const AnchorRecord& record) { record.encode(encoder); }
   void visit_size(const AnchorMembers& members) { encoder.write_varint(members.size()); }
   const Vote* visit_presence(const VotePointer& vote) {
@@ -23,7 +23,7 @@ class Reader {
  public:
   void visit(uint64_t& value) { value = decoder.read_fixed<uint64_t>(); }
   void visit(bool& value) { value = decoder.read_varint(1) == 1; }
-  void visit(std::string& text) { text = read_sized_string(decoder); }
+  void visit(std::string& text) { text = decoder.read_string(); }
   void visit(AnchorRecord& record) { record = AnchorRecord::decode(decoder); }
   void visit_size(AnchorMembers& members) { members.resize(decoder.read_varint(kMaxAnchorMemberCount)); }
   Vote* visit_presence(VotePointer& vote) {

@@ -95,7 +95,8 @@ class S3Anchor final : public Anchor {
     TRY(check_anchor_size(content));
     // The prefix may have been copied to another server since its creation.
     TRY(prepare_store(context));
-    const TimedMutexLock lock(mutex_, TRY(mutex_.lock(context)));
+    auto ownership = TRY(mutex_.lock(context));
+    const TimedMutexLock lock(mutex_, std::move(ownership));
     // Only an ETag that this object has read or written is sent: some servers accept If-Match for an absent key.
     if (!base_ || base_->record.get_version() != expected) base_ = TRY(read_record(context));
     return replace_record(*std::exchange(base_, std::nullopt), expected, content, context);

@@ -111,6 +111,19 @@ tests:
           - exp_labels: {severity: warning, instance: store-0}
             exp_annotations: {summary: "The disk of store node store-0 has failed or is hung."}
 
+  - name: a missing member of the anchor, but not one that is replaced
+    interval: 1m
+    input_series:
+      - {series: 'sparsefs_anchor_members{instance="maintenance-0"}', values: "5x20"}
+      - {series: 'sparsefs_anchor_working_members{instance="maintenance-0"}', values: "5 4 5x7 4x10"}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: SparsefsAnchorMemberMissing, exp_alerts: []}
+      - eval_time: 18m
+        alertname: SparsefsAnchorMemberMissing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: maintenance-0}
+            exp_annotations: {summary: "The anchor lacks a member, and no store node can take its place."}
+
   - name: slow deletions, but not on a node that deletes nothing
     interval: 1m
     input_series:

@@ -241,13 +241,14 @@ class Model {
     if (!client.is_running || state.max_counter > options_.max_ballot_counter) return;
     if (client.late_reply) actions.push_back({Kind::kReceiveReply, index});
     for (size_t node = 0; node < world.nodes.size(); ++node) {
-      // A node that is no member only matters if it knows a later configuration.
       const AcceptorState& acceptor = world.nodes[node].state;
       if (lacks(Safeguard::kChosenSeal) && get_position(state.request.vote).is_sealed) {
         actions.push_back({Kind::kSkipSeal, index, node});
       }
-      const bool is_member = std::ranges::contains(state.newest_vote->members, acceptor.id, &AnchorMember::id);
-      if (!is_member && get_position(acceptor.vote).configuration <= state.newest_vote->configuration) continue;
+      // Other nodes get only queries, which matter if they know a later configuration. An erased node has its address.
+      const bool is_addressed = acceptor.id > options_.node_count ||
+                                std::ranges::contains(state.newest_vote->members, acceptor.id, &AnchorMember::id);
+      if (!is_addressed && get_position(acceptor.vote).configuration <= state.newest_vote->configuration) continue;
       actions.push_back({Kind::kExchange, index, node});
       if (world.late_reply_count > 0 && !client.late_reply) actions.push_back({Kind::kDelayReply, index, node});
     }
@@ -438,6 +439,7 @@ ModelResult run_random_walks(const ModelOptions& options, uint64_t walk_count) {
       const std::vector<Action> actions = model.list_actions(world);
       if (actions.empty()) break;
       std::vector<double> weights;
+      weights.reserve(actions.size());
       for (const Action& action : actions) weights.push_back(rates.at(std::to_underlying(action.kind)));
       steps.push_back(actions[std::discrete_distribution<size_t>(weights.begin(), weights.end())(random)]);
       model.apply_action(world, steps.back());

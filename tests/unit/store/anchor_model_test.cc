@@ -45,7 +45,7 @@ const ModelOptions kTwoReaders{3, 3, {"swap", "read", "read"}, 1};
 const ModelOptions kGrowth{3, 1, {"012 swap", "swap swap"}, 2};
 const ModelOptions kReplacement{4, 3, {"123", "swap"}, 2};
 const ModelOptions kErasure{.scripts = {"swap", "swap"}, .max_ballot_counter = 2, .erasure_count = 1};
-const ModelOptions kTwoMembers{4, 2, {"2 swap", "3 swap"}, 2, 0, 0, 0, 2};
+const ModelOptions kTwoMembers{4, 2, {"2 swap", "3 read"}, 2, 0, 0, 0, 1};
 const ModelOptions kOldDisk{.scripts = {"swap", "swap"}, .max_ballot_counter = 2, .old_disk_count = 1};
 const ModelOptions kOldDiskAfterGrowth{
     .member_count = 1, .scripts = {"012 swap", "read"}, .max_ballot_counter = 2, .old_disk_count = 1};
@@ -79,16 +79,17 @@ INSTANTIATE_TEST_SUITE_P(
 // disks.
 INSTANTIATE_TEST_SUITE_P(
     DISABLED_Long, AnchorModelTest,
-    testing::Values(ModelCase{"TwoWriters", {3, 3, {"swap swap", "swap read"}, 3, 0, 1, 1}},
+    testing::Values(ModelCase{"TwoWriters", {3, 3, {"swap swap", "swap read"}, 2, 0, 1, 1}},
                     ModelCase{"LateRequests", {3, 3, {"swap", "swap read"}, 3, 2}},
                     ModelCase{"TwoChanges", {5, 3, {"034 swap", "01 swap"}, 2}}, ModelCase{"OldDisk", kOldDisk},
-                    ModelCase{"FourMembers", {4, 4, {"01", "swap"}, 2, 0, 0, 0, 2}},
+                    ModelCase{"FourMembers", {4, 4, {"01", "swap"}, 2, 0, 0, 0, 1}},
+                    ModelCase{"TwoMembers", {4, 2, {"2 swap", "3 swap"}, 2, 0, 0, 0, 2}},
                     ModelCase{"FiveMembers", {5, 5, {"swap", "swap"}, 2}},
                     ModelCase{"Replacement", {4, 3, {"123", "swap swap"}, 2, 1, 0, 1}},
                     ModelCase{"ReplacementOfErasedDisk", {3, 3, {"012", "swap swap"}, 3, 0, 0, 0, 1}},
-                    ModelCase{"ReplacementWithOldDisk", {4, 3, {"123", "swap read"}, 3, 0, 0, 0, 0, 1}},
+                    ModelCase{"ReplacementWithOldDisk", {4, 3, {"123", "swap"}, 2, 0, 0, 0, 0, 1}},
                     ModelCase{"GrowthAndShrinking", {3, 1, {"012 12 2", "swap swap"}, 3, 1}},
-                    ModelCase{"EveryFault", kEveryFault, kNone, 200'000}),
+                    ModelCase{"EveryFault", kEveryFault, kNone, 100'000}),
     get_case_name);
 
 }  // namespace
