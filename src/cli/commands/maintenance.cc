@@ -39,7 +39,8 @@ class MaintenanceCommand : public ServerCommand {
     std::jthread node_monitor;
     std::jthread anchor_maintenance;
     if (!config.store.s3) {
-      node_monitor = std::jthread(store::run_node_monitor, std::ref(*http), std::ref(*connection.etcd));
+      node_monitor =
+          std::jthread(store::run_node_monitor, std::ref(*http), std::ref(*connection.etcd), config.store.get_scheme());
       anchor_maintenance = std::jthread(store::run_anchor_maintenance, std::ref(*http), std::ref(*connection.etcd),
                                         config.store.parity_fragments, config.maintenance.repair.dead_node_timeout);
     }
