@@ -198,6 +198,9 @@ Result<bool> LogWriter::store_state(const VersionedLogState* expected, LogState 
 Result<std::shared_ptr<const VersionedLogState>> LogWriter::load_state(const CallContext& context) {
   if (!needs_reload_) return get_last_state();
   Result<VersionedLogState> read = read_log_state(services_.anchor, context);
+  if (has_error_code(read, ErrorCode::kCorrupt) && replace_erased_anchor(context)) {
+    read = read_log_state(services_.anchor, context);
+  }
   if (has_error_code(read, ErrorCode::kNotFound)) return nullptr;
   auto current = std::make_shared<const VersionedLogState>(TRY(std::move(read)));
   needs_reload_ = false;
@@ -210,10 +213,24 @@ Result<std::shared_ptr<const VersionedLogState>> LogWriter::load_state(const Cal
   return last_state_ = std::move(current);
 }
 
+// The log then starts again from etcd. A surviving value is kept for a recovery unless etcd has all its records.
+Status LogWriter::replace_erased_anchor(const CallContext& context) {
+  const Result<store::AnchorValue> value = services_.anchor.read_surviving_value(context);
+  const LogState survivor =
+      has_error_code(value, ErrorCode::kNotFound) ? LogState() : TRY(decode_log_state(TRY(value).content));
+  const LogRelation relation = TRY(reader_.read_records(survivor, context)).relation;
+  if (relation != LogRelation::kContinues && relation != LogRelation::kIsAhead) {
+    return make_error(ErrorCode::kConflict, "etcd lacks updates that the lost anchor had");
+  }
+  spdlog::warn("most disks of the anchor were replaced, so the metadata log starts again from etcd");
+  TRY(services_.anchor.force_create(encode_log_state({.rollback_sequence = survivor.rollback_sequence}), context));
+  return {};
+}
+
 // The read does not hold `mutex_`, so that it delays no confirmation.
 Result<LogState> LogWriter::reload_state(const CallContext& context) {
   Result<VersionedLogState> read = read_log_state(services_.anchor, context);
-  if (read || has_error_code(read, ErrorCode::kNotFound)) {
+  if (read || has_error_code(read, ErrorCode::kNotFound) || has_error_code(read, ErrorCode::kCorrupt)) {
     if (const auto known = get_last_state(); !read || !known || known->version != read->version) {
       auto ownership = TRY(mutex_.lock(context));
       const TimedMutexLock lock(mutex_, std::move(ownership));

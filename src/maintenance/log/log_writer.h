@@ -64,6 +64,7 @@ class LogWriter {
   Status append_until(etcd::Sequence sequence, const CallContext& context) REQUIRES(mutex_);
   // Returns null if there is no anchor.
   Result<std::shared_ptr<const VersionedLogState>> load_state(const CallContext& context) REQUIRES(mutex_);
+  Status replace_erased_anchor(const CallContext& context) REQUIRES(mutex_);
   Status restart_log(const VersionedLogState* outdated, const CallContext& context) REQUIRES(mutex_);
   Result<size_t> add_records(std::span<const LogRecord> records, LogState& state, const CallContext& context);
   bool apply_proposed_segments(LogState& state) EXCLUDES(cache_mutex_);

@@ -46,7 +46,8 @@ class Anchor {
   virtual Result<AnchorVersion> create(std::string_view content, const CallContext& context) = 0;
 
   // Returns the current value. Fails with kNotFound only if none was ever created, and with kUnavailable if the
-  // majority is lost or, before prepare_store(), if any node is down. Does not slow down a writer.
+  // majority is down or, before prepare_store(), if any node is down. Fails with kCorrupt if the value is lost for
+  // good: its object is damaged, or every node answers and most members have another disk. Does not slow down a writer.
   virtual Result<AnchorValue> read(const CallContext& context) = 0;
 
   // Replaces the content if the version is still `expected`, and fails with kConflict otherwise. Takes one round trip

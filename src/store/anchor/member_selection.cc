@@ -1,15 +1,14 @@
 #include "store/anchor/member_selection.h"
 
 #include "store/anchor/paxos_codec.h"
+#include "store/policy/placement.h"
 
 namespace sparsefs::store {
 namespace {
 
 constexpr size_t kMinMemberCount = 3;
 
-std::string_view get_host(const AnchorMember& node) {
-  return std::string_view(node.address).substr(0, node.address.rfind(':'));
-}
+std::string get_host(const AnchorMember& node) { return get_machine_name({.address = node.address}); }
 
 size_t count_in_rack(const AnchorMembers& nodes, const AnchorMember& node) {
   return node.rack.empty() ? 0 : std::ranges::count(nodes, node.rack, &AnchorMember::rack);

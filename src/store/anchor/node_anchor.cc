@@ -45,7 +45,11 @@ class NodeAnchor final : public Anchor {
     auto ownership = TRY(mutex_.lock(context));
     const TimedMutexLock lock(mutex_, std::move(ownership));
     const WriteId write_id = generate_nonzero_id();
-    TRY(client_.run_operation(SwapOperation{expected, write_id, std::string(content)}, context));
+    const auto vote = client_.run_operation(SwapOperation{expected, write_id, std::string(content)}, context);
+    // A surviving value may have this update, whatever the error.
+    if (has_error_code(vote, ErrorCode::kCorrupt))
+      return make_error(ErrorCode::kUnavailable, "{}", vote.error().message);
+    TRY(vote);
     return make_swap_result(client_.get_swap_outcome(), expected, write_id);
   }
 

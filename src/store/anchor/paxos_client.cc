@@ -77,12 +77,13 @@ Result<Proposer::Step> PaxosClient::run_round(const CallContext& context) {
   rounds.Increment();
   client_.start_round(map_.cluster_id());
   client_.add_members(get_newest_vote()->members, map_, proposer_.get_request());
-  for (;;) {
+  for (bool has_searched = false;; has_searched = true) {
     const CallContext interval = context.with_timeout(kSearchInterval);
     while (const AcceptorReply* reply = client_.wait_for_reply(interval)) {
       if (const Proposer::Step step = proposer_.handle_reply(*reply); step != Proposer::Step::kWait) return step;
     }
     if (context.is_expired()) return make_expiry_error(context, describe_missing_members());
+    if (has_searched && has_erased_majority()) return make_error(ErrorCode::kCorrupt, "{}", describe_missing_members());
     refresh_map(context);
     client_.add_members(get_newest_vote()->members, map_, proposer_.get_request());
     client_.add_serving_nodes(map_, {get_position(get_newest_vote())});
@@ -133,6 +134,17 @@ std::vector<PaxosClient::Target> PaxosClient::list_best_targets() const {
     }
   }
   return targets;
+}
+
+// A node that does not answer may have a later configuration.
+bool PaxosClient::has_erased_majority() const {
+  const std::vector<Target> targets = list_best_targets();
+  const AnchorMembers& members = get_newest_vote()->members;
+  const size_t surviving_count = std::ranges::count_if(targets, [&](const Target& target) {
+    return target.reply && std::ranges::contains(members, target.reply->id, &AnchorMember::id);
+  });
+  return std::ranges::all_of(targets, &Target::has_usable_reply) &&
+         surviving_count < compute_majority(members.size() - 1);
 }
 
 std::string PaxosClient::describe_missing_members() const {

@@ -22,7 +22,7 @@ class PaxosClient {
 
   // Fails with kNotFound if every node answers, and none has a vote.
   Status find_anchor(const CallContext& context);
-  // Returns Proposer::get_result(). Includes find_anchor().
+  // Returns Proposer::get_result(). Includes find_anchor(). Fails with kCorrupt if most members have another disk.
   Result<VotePointer> run_operation(AnchorOperation operation, const CallContext& context);
   SwapOutcome get_swap_outcome() const { return proposer_.get_swap_outcome(); }
   // Null until a node has shown a vote. It may not be chosen.
@@ -42,6 +42,8 @@ class PaxosClient {
   Result<Proposer::Step> run_round(const CallContext& context);
   std::vector<Target> collect_replies(const CallContext& context);
   std::vector<Target> list_best_targets() const;
+  // Whether the replies of this round show that no quorum can ever vote again.
+  bool has_erased_majority() const;
   std::string describe_missing_members() const;
 
   const PlacementSource source_;

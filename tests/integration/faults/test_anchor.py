@@ -8,7 +8,7 @@ import pytest
 
 from harness.cluster import Cluster, wait_until
 from support.cold_files import publish_file
-from support.maintenance_support import assert_committed
+from support.maintenance_support import assert_committed, replace_disks
 
 
 def get_status(cluster):
@@ -46,6 +46,16 @@ def test_status_fails_until_an_erased_member_is_replaced():
             assert_commit_succeeds(cluster, name)
             cluster.restart("maintenance-0")
             assert len(wait_for_members(cluster)) == 3
+
+
+def test_log_starts_again_after_two_of_three_disks_are_replaced_at_once():
+    with Cluster(stores=3, meta=1, mounts=1, backend="nodes") as cluster:
+        contents = publish_file(cluster.mounts[0] / "before", 4096)
+        wait_for_members(cluster)
+        replace_disks(cluster, "store-0", "store-1")
+        publish_file(cluster.mounts[0] / "after", 4096)
+        assert len(wait_for_members(cluster)) == 3
+        assert_committed(cluster, "before", contents)
 
 
 def test_anchor_follows_added_and_removed_nodes():

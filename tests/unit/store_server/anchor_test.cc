@@ -194,6 +194,15 @@ TEST_F(AnchorTest, ErasedDiskDoesNotVote) {
   EXPECT_EQ(unwrap(open_anchor()->read(context)).content, "on two nodes");
 }
 
+TEST_F(AnchorTest, ReportsAnErasedMajorityOnlyIfEveryNodeAnswers) {
+  create_anchor("----", 1);
+  stop_node(3);
+  for (const size_t node : {0, 1}) replace_disk(node);
+  EXPECT_ERROR(anchor->read(context.with_timeout(1500ms)), kUnavailable);
+  start_node(3);
+  EXPECT_ERROR(anchor->read(context), kCorrupt);
+}
+
 TEST_F(AnchorTest, OldCopyOfADiskCatchesUpBeforeItVotes) {
   create_anchor("---", 1);
   const std::filesystem::path disk = nodes[0].options.data_directory;
