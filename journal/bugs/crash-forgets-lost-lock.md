@@ -40,13 +40,12 @@ thread. So each new grant now ends the lost ones, also for open files with chang
 | Any request for the lock, even a refused one, cleared the guard of the open locked file | Only the former holder's request does, or one for an empty file (`test_failed_lock_request_leaves_the_lost_lock_on_an_open_file`) |
 | It renamed over the locked file in another thread | A lost grant guards the locked file for every thread, as it already did for commits (`test_former_holder_cannot_rename_in_another_thread`) |
 
-**Limit: one state for each host.** The writers of a host share one open file (promise 3), and a commit has the changes of all. So a guard on that file refuses every local writer or none. The mount drops it, and
-the former holder can replace the update through a descriptor that it already had, in two cases.
+**Open.** The former holder has the file open and has closed a duplicate, and another local process opens the file for writing. That drops the guard, because the writers of a host share one commit, and
+the first version refused the later ones (`test_idle_open_leaves_the_lost_lock_on_an_open_file`). The requests do differ: a fix would keep the guard, and apply it to a commit only if a handle that was opened under it has an uncommitted
+change. It was not built.
 
-| Requests | Must fail | Must succeed |
-|---|---|---|
-| The former holder opens the file and sends a FLUSH, and another process opens it for writing. Then that handle writes (`test_idle_open_leaves_the_lost_lock_on_an_open_file`) | It closed a duplicate, and goes on with its stale edit | It has finished, and its forked child, which has closed the lock file, saves through the inherited descriptor |
-| The former holder writes, the host gets the lock again, and it calls `fsync` (`test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_former_holder`) | The bytes derive from a read under the lost lock | They derive from nothing, and the job locks only to publish them |
+**Limit: equal requests.** The former holder writes, locks again, and calls `fsync`. If the bytes derive from what it has read under the lost lock, that must fail. If they derive from nothing, and the job locks
+only to publish them, it must succeed. The mount chooses the second when another thread takes the lock (`test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_former_holder`). Lock again before writing.
 
 **Limits.** Those of lock files: format 4, a holder that the mount may inspect, and a head that the next holder committed. SQLite's locks are not recorded. On a full disk, grants go to a [reserve](full-data-directory-hides-lost-stores.md).
 

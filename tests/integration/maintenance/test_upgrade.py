@@ -154,6 +154,29 @@ def test_range_locks_exclude_between_releases_and_across_the_version_change(old_
         assert [can_lock_byte(first, offset) for offset in (7, 8)] == [False, False]
 
 
+def test_name_decides_lmdb_locks_until_the_policy_can_be_set(old_cluster):
+    cluster = old_cluster
+    first, second = (mount / "lock.mdb" for mount in cluster.mounts)
+    first.touch()
+
+    def can_both_hosts_lock():
+        with first.open("r+b") as file:
+            lock_description(file, fcntl.LOCK_EX, 0, 1)
+            is_granted = can_lock_byte(second, 0)
+            lock_description(file, fcntl.LOCK_UN)
+        return is_granted
+
+    cluster.restart("mount-0", "maintenance-0", is_cold=True)
+    assert can_both_hosts_lock()
+    assert "format version 5" in cluster.run("policy", "set", first.parent, "locks=lmdb", check=False).stderr
+    cluster.restart("mount-1", is_cold=True)
+    cluster.restart("store-0", "store-1", "store-2")
+    wait_until(lambda: get_format(cluster)["version"] == 5, "format version 5")
+    assert not can_both_hosts_lock()
+    cluster.run("policy", "set", first.parent, "locks=lmdb")
+    assert can_both_hosts_lock()
+
+
 def test_old_processes_refuse_an_upgraded_cluster(old_cluster):
     cluster, (first, second) = old_cluster, old_cluster.mounts
     (first / "model").write_bytes(b"before")
