@@ -168,7 +168,7 @@ void parse_lock_keys(const Buffer& input) {
   if (!table) return;
   metadata::InodeId copy_id = 1;
   for (const metadata::LockTable::Entry& entry : table->list_entries()) {
-    const metadata::LockTable::Request request{entry.holder_id, entry.range, false, entry.key};
+    const metadata::LockTable::Request request{entry.holder_id, entry.range, entry.key};
     CHECK(table->is_blocked(request) == table->find_conflict(entry.holder_id, entry.range).has_value());
     CHECK(table->get_queue_position(request) < key_count);
     table->has_upgrade_deadlock(request);
