@@ -21,15 +21,43 @@ every other committed byte, are protected as before.
 
 **Cost.** A job that is killed after it has filled a new array's last element now commits its rows, as it did if it was killed before that.
 
-**Open.** Each of the 15 rounds had a commit after the array's creation, probably by a late worker's close of the descriptor that it had mapped. A commit
-stores whole pages, so the zeros beside the finished rows become data, and the next store to them is a checkpoint edit.
+**The remaining cause.** Each of the 15 rounds had a commit after the array's creation, by the close of one worker. A commit stores whole pages, so the zeros beside
+the finished rows became data, and the next store to them was a checkpoint edit.
 
-The fix does not help a synced file. There, a later tester saw the next rename give `EIO` in 11 of 25 rounds, against 2 of 25 with 0.3.0, in one run of each.
+**Second fix.** The mount remembers the revision that the file had when the stores began. After `SIGTERM`, a zero that is a hole in that revision still counts as a
+hole. It forgets the revision at a `write`, a truncation, an `fsync` or `msync`, a close by the file's only process, and the last RELEASE. So a checkpoint that its
+writer has finished is protected as before, with its tensors of zeros, and so is every byte that is not zero.
 
-**Rejected**, without a build. Both would publish half of a preempted job's edit over an unsynced checkpoint:
+| Pool of 4 workers with a `memmap` each, 64 rows | Wrong runs of 60 with 0.4.0 | With the fix |
+|---|---|---|
+| Rows of 8,000 bytes | 12 | 0 |
+| Rows of 80 bytes | 20 | 0 |
+| The parent keeps its mapping, rows of 8,000 bytes | 10 | 0 |
+| The same with rows of 80 bytes | 12 | 0 |
 
+Both builds ran alternately on a loaded machine. A pool that inherits its parent's mapping lost no row in 120 runs of either. An earlier prototype had counted 23 wrong runs
+of 240 for such a pool, with a program that was not kept.
+
+**Cost.** Two processes that fill a new array, one of which has closed it once, are this pool. If a scheduler ends them by `SIGTERM`, their rows so far are now committed,
+as they already were without that close.
+
+**Rejected.**
+
+- Committing the stores to any file that was never synced. In a prototype no pool of 240 lost a row, against 28, but each of three killed `memmap` jobs tore its checkpoint.
 - Exempting `SIGTERM`, which is also the signal of a scheduler.
 - Counting every committed zero as a hole. A checkpoint has tensors of zeros, and an edit may begin with one.
 
-**Tests.** `test_terminated_worker_fills_a_new_memmap`, whose case with a partial commit is an expected failure, and
-`test_killed_edit_of_the_last_byte_of_a_sparse_file_leaves_a_draft`.
+## The limit
+
+In each pair the mount gets the same requests and the same signal.
+
+| File | Needs the stores | Needs the old bytes |
+|---|---|---|
+| Synced | A worker maps it, stores its last row, and gets `SIGTERM` from its pool | A job maps it, stores the same row as the first of ten, and gets `SIGTERM` from a scheduler |
+| Not synced; an earlier process has stored a third of it and exited | A worker stores the next element, which was its last task, and gets `SIGTERM` | The earlier process saved a checkpoint that ends in a tensor of zeros. A job edits the first element of that tensor, and gets `SIGTERM` |
+
+The mount keeps the old bytes, since a draft can be restored and a torn head may already have been loaded. Run the pool under `sparsefs edit`, or call `flush()` in the workers.
+
+**Tests.** `test_terminated_worker_fills_the_pages_that_another_worker_has_committed`, `test_killed_edit_of_zeros_that_no_pool_makes_leaves_a_draft`,
+`test_terminated_edit_of_the_zeros_of_an_unsynced_checkpoint_leaves_a_draft` and `test_killed_edit_of_the_last_byte_of_a_sparse_file_leaves_a_draft`. The second pair is the case of
+`test_terminated_worker_fills_a_new_memmap` with a partial commit, an expected failure.

@@ -44,6 +44,33 @@ Result<bool> follows_hole(const FileImage& image, uint64_t offset, const RangeRe
   return TRY(list_data_ranges(image, previous_byte, reader, context)).empty();
 }
 
+// Whether `is_change(range, old_bytes, new_bytes)` holds for a part of `changed_ranges` that is data in `image`.
+Result<bool> has_change_in_data(const FileImage& image, const Edit::Contents& contents,
+                                const std::vector<ByteRange>& changed_ranges, const RangeReader& reader,
+                                const CallContext& context,
+                                const std::function<Result<bool>(ByteRange, ByteSpan, ByteSpan)>& is_change) {
+  const auto read_range = [&](const FileImage& source, ByteRange range) {
+    ResolvedRange resolution = source.resolve_range(range);
+    return reader.read(resolution, range, context);
+  };
+  for (const ByteRange changed : changed_ranges) {
+    for (ByteRange window = changed; window.length > 0; window = {window.end(), changed.end() - window.end()}) {
+      const std::vector<ByteRange> data_ranges = TRY(list_data_ranges(image, window, reader, context));
+      for (const ByteRange range : data_ranges) {
+        const Buffer old_bytes = TRY(read_range(contents.base, range));
+        const Buffer new_bytes = TRY(read_range(contents.changes, range));
+        if (TRY(is_change(range, old_bytes.span(), new_bytes.span()))) return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool changes_nonzero_byte(ByteRange, ByteSpan old_bytes, ByteSpan new_bytes) {
+  return !std::ranges::equal(old_bytes, new_bytes,
+                             [](uint8_t old_byte, uint8_t new_byte) { return old_byte == 0 || old_byte == new_byte; });
+}
+
 }  // namespace
 
 Result<bool> changes_base_data(const Edit& edit, const RangeReader& reader, format::ExtentTrees& trees,
@@ -51,25 +78,21 @@ Result<bool> changes_base_data(const Edit& edit, const RangeReader& reader, form
   if (!edit.contents) return edit.overwrites_base;
   const Edit::Contents& contents = *edit.contents;
   if (edit.is_base_committed && contents.base.trees->front().revision.data_bytes == 0) return false;
-  const auto read_range = [&](const FileImage& image, ByteRange range) {
-    ResolvedRange resolution = image.resolve_range(range);
-    return reader.read(resolution, range, context);
-  };
   const std::vector<ByteRange> changed_ranges = TRY(list_changed_ranges(contents, trees, context));
-  for (const ByteRange changed : changed_ranges) {
-    for (ByteRange window = changed; window.length > 0; window = {window.end(), changed.end() - window.end()}) {
-      const std::vector<ByteRange> data_ranges = TRY(list_data_ranges(contents.base, window, reader, context));
-      for (const ByteRange range : data_ranges) {
-        const Buffer old_bytes = TRY(read_range(contents.base, range));
-        const Buffer new_bytes = TRY(read_range(contents.changes, range));
-        if (std::ranges::equal(old_bytes.span(), new_bytes.span())) continue;
-        // numpy.memmap sizes a new file by a write of one zero at its end.
-        const bool is_final_zero = range.offset + 1 == contents.base.size && old_bytes.span()[0] == 0;
-        if (!is_final_zero || !TRY(follows_hole(contents.base, range.offset, reader, context))) return true;
-      }
-    }
-  }
-  return false;
+  const auto changes_data_of = [&](const FileImage& image) {
+    const auto is_change = [&](ByteRange range, ByteSpan old_bytes, ByteSpan new_bytes) -> Result<bool> {
+      if (std::ranges::equal(old_bytes, new_bytes)) return false;
+      // numpy.memmap sizes a new file by a write of one zero at its end.
+      const bool is_final_zero = range.offset + 1 == image.size && old_bytes[0] == 0;
+      return !is_final_zero || !TRY(follows_hole(image, range.offset, reader, context));
+    };
+    return has_change_in_data(image, contents, changed_ranges, reader, context, is_change);
+  };
+  if (!edit.origin) return changes_data_of(contents.base);
+  if (TRY(has_change_in_data(contents.base, contents, changed_ranges, reader, context, changes_nonzero_byte)))
+    return true;
+  return changes_data_of(
+      {.size = edit.origin->size, .trees = std::make_shared<const TreeStack>(1, PinnedTree{*edit.origin})});
 }
 
 }  // namespace sparsefs::overlay

@@ -62,7 +62,7 @@ std::vector<HandleId> list_revoked_handles(const FlushState& state, const std::v
 
 void record_death(Transition& transition, DeathPolicy policy, const DeathDetails& details) {
   FlushState& state = transition.state;
-  state.last_death_flush = state.close.next_flush;
+  state.orphaned_change_flush = state.close.next_flush;
   const DeathId death_id = state.killed_writers.add_death(
       {.policy = policy,
        .flush = state.close.next_flush,
@@ -73,7 +73,8 @@ void record_death(Transition& transition, DeathPolicy policy, const DeathDetails
       .death_id = death_id,
       .policy = policy,
       .needs_synced_base = policy == DeathPolicy::kProtectSyncedBase || state.file.has_lock_holder,
-      .exiting_process_id = details.exiting_process_id});
+      .exiting_process_id = details.exiting_process_id,
+      .origin = details.may_have_finished ? state.store_origin : std::nullopt});
 }
 
 void decide_deaths(Transition& transition) {

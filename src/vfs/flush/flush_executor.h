@@ -115,7 +115,7 @@ class FlushExecutor {
   Mutex mutex;
   DiscardRecorder discards GUARDED_BY(mutex);
   ExitWatches exit_watches GUARDED_BY(mutex);  // Of the writers, any of which may use an io_uring ring.
-  // Cancels the running periodic commit once has_living_writer() is false after a death.
+  // Cancels the running periodic commit once has_living_writer() is false after a death or a RELEASE.
   std::stop_source periodic_stop_source GUARDED_BY(mutex){std::nostopstate};
 
  private:

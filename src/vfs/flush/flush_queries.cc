@@ -1,6 +1,5 @@
 #include "vfs/flush/flush_queries.h"
 
-#include <csignal>
 #include <ranges>
 
 namespace sparsefs::vfs {
@@ -40,7 +39,7 @@ bool can_sync_abandoned_changes(const FlushState& state) {
   return state.close.phase == ClosePhase::kAbandoned && has_matching_handle(state, has_unclosed_process);
 }
 
-bool may_interrupt_stores(int signal_number) { return signal_number != 0 && signal_number != SIGTERM; }
+bool may_interrupt_stores(int signal_number) { return signal_number != 0 && signal_number != kPoolSignal; }
 
 DeathPolicy get_death_policy(const FlushState& state, HandleId handle_id, ProcessIdentity process) {
   return choose_death_policy(state.file.commit_policy, state.file.name, describe_handles(state, handle_id, process));
@@ -61,8 +60,8 @@ std::optional<CommitKind> choose_periodic_commit(const FlushState& state) {
   if (state.has_failure() && (state.close.phase != ClosePhase::kCloseFailed || !has_active_writer(state))) {
     return std::nullopt;
   }
-  return !has_living_writer(state) && state.is_pending(state.last_death_flush) ? CommitKind::kBackground
-                                                                               : CommitKind::kClose;
+  return !has_living_writer(state) && state.is_pending(state.orphaned_change_flush) ? CommitKind::kBackground
+                                                                                    : CommitKind::kClose;
 }
 
 bool is_release_expected(const FlushState& state) {

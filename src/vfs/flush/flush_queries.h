@@ -1,5 +1,7 @@
 #pragma once
 
+#include <csignal>
+
 #include "vfs/flush/flush_actions.h"
 #include "vfs/flush/flush_events.h"
 #include "vfs/flush/writer_queries.h"
@@ -7,6 +9,9 @@
 // What the flush rules say about a FlushState between two events: what a request waits for, and what it must look up.
 
 namespace sparsefs::vfs {
+
+// A process pool ends its finished workers by this signal (journal/bugs/finished-pool-loses-memmap-rows.md).
+inline constexpr int kPoolSignal = SIGTERM;
 
 // Whether the cut of `flush` must wait until an earlier death is decided.
 bool must_delay_cut(const FlushState& state, FlushNumber flush, metadata::CommitKind kind);
@@ -16,8 +21,7 @@ std::optional<Refusal> find_cut_refusal(const FlushState& state, FlushNumber flu
 bool is_discard_pending(const FlushState& state);
 // Whether a process that certainly holds the file could still sync its abandoned changes.
 bool can_sync_abandoned_changes(const FlushState& state);
-// Whether a process that `signal_number` has killed may have been interrupted in its stores. A pool ends its finished
-// workers by SIGTERM (journal/bugs/killed-mapper-commits-stores-after-close.md), and 0 means an unknown signal.
+// Whether `signal_number`, which is 0 if unknown, certainly is not kPoolSignal.
 bool may_interrupt_stores(int signal_number);
 
 // The remaining functions need an observation (see events::NeedsObservation).
@@ -30,7 +34,7 @@ bool needs_mapper_search(const FlushState& state, HandleId handle_id, const Clos
 // Whether a process that has not closed the file has uncommitted writes, or a mapping that may have pending stores.
 bool has_living_writer(const FlushState& state);
 // The kind of the next periodic commit, or nothing if there must be none. It replaces another host's commit only for a
-// living writer. After the last one's death, it applies only to its base.
+// living writer. After the last one's death or RELEASE, it applies only to its base.
 std::optional<metadata::CommitKind> choose_periodic_commit(const FlushState& state);
 // Whether the file is dirty, and all its handles have been closed but not released.
 bool is_release_expected(const FlushState& state);

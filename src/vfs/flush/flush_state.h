@@ -27,6 +27,7 @@ enum class ChangeKind {
   // Does not make the process a writer of a handle that a failed writer shares: the shell of `sh -c 'cmd > file'` has
   // truncated the file, but cannot finish the save.
   kTruncation,
+  kStore,  // Stores to a mapping that are attributed to the process. They make it a writer.
 };
 
 // A copy of what FileHandle knows. The first four members never change, so they need no observation.
@@ -98,6 +99,7 @@ struct WriterTable {
   // These cover released handles too.
   FlushNumber change_flush = 0;
   FlushNumber writeback_flush = 0;
+  FlushNumber call_flush = 0;  // Of a change by a system call, unlike a store.
   FlushNumber positioned_write_flush = 0;
   FlushNumber unlocked_change_flush = 0;  // Of a change while the file had no write lock.
   FlushNumber closed_change_flush = 0;    // Of a change whose process has closed the file without being killed.
@@ -113,8 +115,12 @@ struct FlushState {
   // By thread ID and lock owner. Saves a read of /proc for each write.
   std::map<std::pair<ThreadId, uint64_t>, ProcessId> process_by_thread;
   size_t running_change_count = 0;  // See RunningChange.
+  // The revision since which a group of processes has changed the file only by stores, and has neither synced nor
+  // finally closed it. Writeback commits whole pages, so the zeros that were holes in it are no checkpoint data.
+  std::optional<format::Revision> store_origin;
   ProcessTime last_kill_time;
-  FlushNumber last_death_flush = 0;
+  // Of the last death, or RELEASE, that has left changes to a commit in the background.
+  FlushNumber orphaned_change_flush = 0;
   // The time of the first, and the date of the last, pending failure whose writer got no error.
   std::optional<ProcessTime> unreported_failure_time;
   FlushNumber unreported_failure_flush = 0;

@@ -10,10 +10,11 @@ import numpy
 import pytest
 
 from harness.processes import wait_until
-from support.file_model import FILE_SIZE, MIB, requires_shared_mappings
+from support.file_model import FILE_SIZE, MIB, get_errno, requires_shared_mappings
 from support.jobs import WRITE_DELTA, Job, apply_delta, assert_unpublished, publish_synced_file, sync_path
 
 OPEN_FILE = "fd = os.open(path, os.O_RDWR)"
+MAP_ARRAY = "import numpy; array = numpy.load(path, mmap_mode='r+')"
 SMALL_BASE = b"base"
 # The statements of the writer, and the contents that they leave.
 EDITS = {
@@ -62,7 +63,7 @@ def test_killed_download_fills_the_holes_of_an_unsynced_file(testbed):
         pytest.param(
             True,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the zeros of a committed page count as data"
+                strict=True, raises=AssertionError, reason="a preempted edit of a closed file makes the same calls"
             ),
         ),
     ],
@@ -70,13 +71,63 @@ def test_killed_download_fills_the_holes_of_an_unsynced_file(testbed):
 def test_terminated_worker_fills_a_new_memmap(testbed, has_partial_commit):
     """The end of a `with multiprocessing.Pool()` block sends SIGTERM to workers that have finished."""
     numpy.lib.format.open_memmap(testbed.local / "model", "w+", "f8", (30_000,))
-    open_array = "import numpy; array = numpy.load(path, mmap_mode='r+')"
     if has_partial_commit:
-        Job(testbed).run_statements(f"{open_array}; array[:10_000] = 1").exit_process()
-    Job(testbed).run_statements(f"{open_array}; array[:] = 1").kill_process(signal.SIGTERM)
+        Job(testbed).run_statements(f"{MAP_ARRAY}; array[:10_000] = 1").exit_process()
+    Job(testbed).run_statements(f"{MAP_ARRAY}; array[:] = 1").kill_process(signal.SIGTERM)
     assert numpy.load(testbed.local / "model").all()
     sync_path(testbed.local / "model")
     assert numpy.load(testbed.cold / "model").all()
+
+
+def start_worker_beside_a_partial_commit(testbed, length):
+    """The close of another worker commits the first third of a new array."""
+    numpy.lib.format.open_memmap(testbed.local / "model", "w+", "f8", (length,))
+    worker = Job(testbed).run_statements(f"{MAP_ARRAY}; array[:{length // 3}] = 1")
+    Job(testbed).run_statements(f"{MAP_ARRAY}; array[0] = 1").exit_process()
+    assert numpy.load(testbed.remote / "model").sum() == length // 3
+    return worker
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("length", [30, 30_000], ids=["no hole left", "holes left"])
+def test_terminated_worker_fills_the_pages_that_another_worker_has_committed(testbed, length):
+    start_worker_beside_a_partial_commit(testbed, length).run_statements("array[:] = 1").kill_process(signal.SIGTERM)
+    assert numpy.load(testbed.local / "model").all()
+    sync_path(testbed.local / "model")
+    assert numpy.load(testbed.cold / "model").all()
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize(
+    ("statements", "signal_number"),
+    [
+        pytest.param("pass", signal.SIGKILL, id="SIGKILL"),
+        pytest.param("array[0] = 2", signal.SIGTERM, id="nonzero element"),
+        pytest.param(f"{OPEN_FILE}; os.pwrite(fd, b'\\x93', 0)", signal.SIGTERM, id="write"),
+        pytest.param(f"{OPEN_FILE}; os.close(fd); {MAP_ARRAY}", signal.SIGTERM, id="close by the only process"),
+    ],
+)
+def test_killed_edit_of_zeros_that_no_pool_makes_leaves_a_draft(testbed, statements, signal_number):
+    worker = start_worker_beside_a_partial_commit(testbed, 30).run_statements("array[10] = 1")
+    worker.run_statements(statements)
+    head = (testbed.remote / "model").read_bytes()
+    worker.run_statements("array[20] = 1").kill_process(signal_number)
+    assert (testbed.local / "model").read_bytes() == head
+    assert get_errno(sync_path, testbed.local / "model") == errno.EIO
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("writer", ["write", "mapping"])
+def test_terminated_edit_of_the_zeros_of_an_unsynced_checkpoint_leaves_a_draft(testbed, writer):
+    if writer == "write":
+        (testbed.local / "model").write_bytes(bytes(MIB))
+    else:
+        Job(testbed).run_statements(
+            f"import numpy; numpy.memmap(path, mode='w+', shape={MIB})[: {MIB // 2}] = 0"
+        ).exit_process()
+    editor = Job(testbed).run_statements(f"{OPEN_FILE}; mapping = mmap.mmap(fd, 0); mapping[:4] = b'half'")
+    editor.kill_process(signal.SIGTERM)
+    assert_unpublished(testbed, bytes(MIB), apply_delta(bytes(MIB), b"half"))
 
 
 @pytest.mark.parametrize(

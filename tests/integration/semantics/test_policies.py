@@ -299,9 +299,11 @@ def test_kill_does_not_cancel_the_periodic_commit_of_a_living_mapper(testbed):
     wait_until(lambda: (testbed.remote / "model").read_bytes() == b"Mase", "the periodic commit")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a race: no close reports the death during the periodic commit")
 @requires_shared_mappings
-def test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replace_a_later_change(testbed):
+@pytest.mark.parametrize("delay_seconds", [0, 4])
+def test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replace_a_later_change(
+    testbed, delay_seconds
+):
     set_policy(testbed, "commit=always")
     write_synced_file(testbed.remote / "model", b"base")
     job = Job(testbed).run_statements(
@@ -310,10 +312,27 @@ def test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replac
     with testbed.stall_store("puts") as wait_for_stall:
         job.run_statements("mapping[:1] = b'K'")
         wait_for_stall()
+        time.sleep(delay_seconds)  # A periodic commit begins within 3 s.
         job.kill_process()
         os.truncate(testbed.remote / "model", 0)
     wait_until(lambda: len(testbed.get_log()) > 2, "the revision of the killed job")
     testbed.assert_head(b"")
+
+
+@pytest.mark.parametrize("has_remote_change", [False, True])
+def test_kill_during_a_periodic_commit_fails_an_idle_writer_only_if_its_writes_are_lost(testbed, has_remote_change):
+    set_policy(testbed, "commit=always")
+    write_synced_file(testbed.remote / "model", b"base")
+    idle_writer = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
+    with testbed.stall_store("puts"):
+        job = Job(testbed).run_statements("file = open(path, 'r+b', 0); file.write(b'K' * 100000)")
+        time.sleep(4)  # A periodic commit begins within 3 s.
+        job.kill_process()
+        if has_remote_change:
+            os.truncate(testbed.remote / "model", 0)
+    wait_until(lambda: len(testbed.get_log()) > 1 + has_remote_change, "the revision of the killed job")
+    idle_writer.run_statements("os.write(fd, b'I'); os.fsync(fd)", errno.EIO if has_remote_change else None)
+    testbed.assert_head(b"" if has_remote_change else b"I" + b"K" * 99999)
 
 
 def test_open_log_and_mapping_are_committed_with_commit_always(testbed):
