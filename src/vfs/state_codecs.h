@@ -42,6 +42,8 @@ struct StateCodec<vfs::PartialWriteTable> {
   static void transfer(StateArchive& archive, vfs::PartialWriteTable& self) WHILE_IDLE {
     TRANSFER_MEMBER(writes_);
     TRANSFER_MEMBER(write_count_);
+    TRANSFER_MEMBER(unknown_end_);
+    TRANSFER_MEMBER(unknown_short_end_);
   }
 };
 

@@ -30,12 +30,25 @@ class PartialWriteTable {
   // Must precede the destruction of `handle`.
   void remove_handle(const FileHandle& handle) EXCLUDES(mutex_);
 
+  // Records a request that may belong to a write() whose remainder is unknown. With `is_short`, only a writev(2) of
+  // many buffers can continue it.
+  void record_unknown_write(ByteRange request, bool is_short) {
+    (is_short ? unknown_short_end_ : unknown_end_) = request.end();
+  }
+  // Whether the request of an append at `offset` may continue such a write(). The kernel runs no other write() between
+  // the requests of an append.
+  bool may_continue_unknown_write(uint64_t offset, bool has_many_buffers) const {
+    return offset == unknown_end_ || (has_many_buffers && offset == unknown_short_end_);
+  }
+
  private:
   friend StateCodec<PartialWriteTable>;
 
   Mutex mutex_;
   std::map<ThreadId, PartialWrite> writes_ GUARDED_BY(mutex_);
   std::atomic<size_t> write_count_ = 0;  // The size of writes_.
+  std::atomic<uint64_t> unknown_end_ = UINT64_MAX;
+  std::atomic<uint64_t> unknown_short_end_ = UINT64_MAX;
 };
 
 }  // namespace sparsefs::vfs

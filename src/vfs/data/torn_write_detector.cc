@@ -8,7 +8,31 @@ namespace {
 constexpr uint64_t kMaxShortRequestLength = 256 * kKiB;
 constexpr size_t kMinShortRequestBufferCount = 96;
 
+bool is_short_request(const FileHandle& handle, ByteRange request) {
+  return request.length <= kMaxShortRequestLength && handle.get_mode() == HandleMode::kDirect;
+}
+
 }  // namespace
+
+std::optional<ByteRange> TornWriteDetector::find_call_range(FileHandle& handle, ByteRange request, ThreadId thread_id) {
+  PartialWriteTable& writes = handle.get_node()->get_partial_writes();
+  const bool is_short = is_short_request(handle, request);
+  const std::optional<WriteCall> call =
+      processes_.find_write_call(thread_id, is_short ? kMinShortRequestBufferCount : 1);
+  if (!call) {
+    writes.record_unknown_write(request, is_short);
+    return std::nullopt;
+  }
+  if (call->has_append_flag || handle.is_appending()) {
+    // An append starts at its first request. Taking a later one for that would make a complete call look torn.
+    if (!writes.may_continue_unknown_write(request.offset, call->buffer_count >= kMinShortRequestBufferCount)) {
+      return ByteRange{request.offset, call->range.length};
+    }
+    writes.record_unknown_write(request, is_short);
+  }
+  // Only an append writes below the offset of its call.
+  return ByteRange{std::min(call->range.offset, request.offset), call->range.length};
+}
 
 void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, const Caller& caller,
                                        const Status& result) {
@@ -25,11 +49,12 @@ void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, cons
   }
   if (continues_call) {
     call = previous->remainder;
+    // The remainder of an append whose start is unknown can end before the call.
+    if (writes.may_continue_unknown_write(range.offset, /*has_many_buffers=*/true)) {
+      writes.record_unknown_write(range, is_short_request(handle, range));
+    }
   } else if (range.length >= kMinInspectedLength || handle.get_mode() == HandleMode::kPageCache) {
-    const bool is_short = range.length <= kMaxShortRequestLength && handle.get_mode() == HandleMode::kDirect;
-    call = processes_.find_write_call_range(caller.thread_id, is_short ? kMinShortRequestBufferCount : 1);
-    // Only an append, by RWF_APPEND or an O_APPEND from fcntl(2), writes below the offset of its call.
-    if (call) call->offset = std::min(call->offset, range.offset);
+    call = find_call_range(handle, range, caller.thread_id);
   }
   if (call && range.end() < call->end()) {
     writes.add_write(caller.thread_id, {&handle, {range.end(), call->end() - range.end()}});

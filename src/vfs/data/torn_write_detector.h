@@ -24,6 +24,9 @@ class TornWriteDetector {
   static bool take_torn_synchronous_write(FileHandle& handle, const Caller& caller);
 
  private:
+  // The range of the call that has sent `request`, which continues no known partial write. Nothing if unknown.
+  std::optional<ByteRange> find_call_range(FileHandle& handle, ByteRange request, ThreadId thread_id);
+
   ProcessInspector& processes_;
 };
 

@@ -28,6 +28,13 @@ struct PathArgument {
   bool is_read_only_open = false;
 };
 
+// A write(2), one of its variants, or a sendfile(2).
+struct WriteCall {
+  ByteRange range;  // Its offset is unused if the call appends.
+  size_t buffer_count = 1;
+  bool has_append_flag = false;  // RWF_APPEND.
+};
+
 using ProcessId = uint32_t;
 inline constexpr ProcessId kUnknownProcess = 0;
 
@@ -92,9 +99,8 @@ class ProcessInspector {
   // The range that the thread's read(2), or a variant of it, asks for; of length 0 for readv(2) and for a thread that
   // runs or is in another call. Nothing in a page fault, and if unknown.
   virtual std::optional<ByteRange> find_read_call_range(ThreadId thread_id) = 0;
-  // The range that the thread's write(2), a variant, or sendfile(2) transfers, if its handle has no O_APPEND. Nothing
-  // for any other call, for a write with fewer than `min_buffer_count` buffers, and if unknown.
-  virtual std::optional<ByteRange> find_write_call_range(ThreadId thread_id, size_t min_buffer_count) = 0;
+  // Nothing if the thread is in another call, for a write with fewer than `min_buffer_count` buffers, and if unknown.
+  virtual std::optional<WriteCall> find_write_call(ThreadId thread_id, size_t min_buffer_count) = 0;
   // Waits for the mmap lock of the process, so neither a page read nor a writeback may call it.
   // The mappings that receive `source_range` of the file that the thread is reading, whose st_ino is
   // `source_inode_number`. Empty if unknown.

@@ -36,20 +36,23 @@ std::optional<SystemCall> ProcfsInspector::find_system_call(ThreadId thread_id, 
   return call ? std::optional(*call) : std::nullopt;
 }
 
-std::optional<ByteRange> ProcfsInspector::find_write_call_range(ThreadId thread_id, size_t min_buffer_count) {
+std::optional<WriteCall> ProcfsInspector::find_write_call(ThreadId thread_id, size_t min_buffer_count) {
   if (!can_inspect(thread_id)) return std::nullopt;
   const Result<SystemCall> system_call = procfs::read_recurring_system_call(thread_id, kBlockedCallerTimeout);
   if (!system_call) return std::nullopt;
   if (const auto copy = decode_sendfile_call(*system_call)) {
-    return read_caller_memory(memory_pool_, [thread_id, call = *copy] { return find_sendfile_range(thread_id, call); });
+    return read_caller_memory(memory_pool_, [thread_id, call = *copy] { return find_sendfile_range(thread_id, call); })
+        .transform([](ByteRange range) { return WriteCall{range}; });
   }
   const auto call = decode_write_call(*system_call);
-  if (!call || (call->is_vector() ? call->count : 1) < min_buffer_count) return std::nullopt;
+  if (!call) return std::nullopt;
+  const size_t buffer_count = call->is_vector() ? call->count : 1;
+  if (buffer_count < min_buffer_count) return std::nullopt;
   const auto offset = find_start_offset(thread_id, *call);
   if (!offset) return std::nullopt;
   const std::optional<uint64_t> length = call->is_vector() ? read_vector_length(thread_id, *call) : call->count;
   if (!length) return std::nullopt;
-  return ByteRange{*offset, std::min(*length, kMaxCallLength)};
+  return WriteCall{{*offset, std::min(*length, kMaxCallLength)}, buffer_count, call->has_append_flag};
 }
 
 std::optional<uint64_t> ProcfsInspector::read_vector_length(ThreadId thread_id, const TransferCall& call) {

@@ -21,7 +21,7 @@ class ProcfsInspector final : public ProcessInspector {
   std::optional<ByteRange> find_read_call_range(ThreadId thread_id) override {
     return can_inspect(thread_id) ? vfs::find_read_call_range(thread_id) : std::nullopt;
   }
-  std::optional<ByteRange> find_write_call_range(ThreadId thread_id, size_t min_buffer_count) override;
+  std::optional<WriteCall> find_write_call(ThreadId thread_id, size_t min_buffer_count) override;
   std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ino_t source_inode_number,
                                                 ByteRange source_range) override {
     if (!can_inspect(thread_id)) return {};

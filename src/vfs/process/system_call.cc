@@ -63,7 +63,8 @@ std::optional<TransferCall> decode_transfer(const SystemCall& call, const Transf
                       .address = static_cast<Word>(call.arguments[1]),
                       .count = static_cast<Word>(call.arguments[2]),
                       .offset = is_positioned && offset != kUseFilePosition ? std::optional(offset) : std::nullopt,
-                      .vector_word_size = is_vector ? sizeof(Word) : 0};
+                      .vector_word_size = is_vector ? sizeof(Word) : 0,
+                      .has_append_flag = number == numbers.flagged_vector && (call.arguments[5] & RWF_APPEND) != 0};
 }
 
 std::optional<TransferCall> decode_transfer(const SystemCall& call, const TransferNumbers& native_numbers,

@@ -25,6 +25,7 @@ struct TransferCall {
   uint64_t count = 0;              // Of bytes, or of the vector's elements.
   std::optional<uint64_t> offset;  // Absent if the call uses the file position.
   size_t vector_word_size = 0;     // The size of each of the two fields of an element, or 0 without a vector.
+  bool has_append_flag = false;    // RWF_APPEND.
 
   bool is_vector() const { return vector_word_size > 0; }
   bool operator==(const TransferCall&) const = default;

@@ -640,7 +640,6 @@ def test_exit_during_an_append_keeps_the_synced_file(testbed, source, offset):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the mount may need CAP_SYS_PTRACE to read the length of a write")
 @pytest.mark.parametrize("source", ["fcntl", "RWF_APPEND"])
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: the call seems to end before its first request")
 def test_exit_during_an_append_far_beyond_its_offset_keeps_the_synced_file(testbed, source):
     size, length = 1024 * MIB, 512 * MIB
     path = testbed.remote / "model"

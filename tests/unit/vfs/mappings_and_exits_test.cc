@@ -137,7 +137,7 @@ class TornWriteTest : public FileCommitterTest {
 
   TornWriteTest() {
     publish_text(base);
-    host.get_processes().write_call_range = ByteRange{0, 2 * kRequestLength};
+    host.get_processes().write_call = WriteCall{{0, 2 * kRequestLength}};
     handle = open_and_write(job, 0, request);
   }
 
@@ -155,7 +155,7 @@ TEST_F(TornWriteTest, ExitLeavesADraft) {
 }
 
 TEST_F(TornWriteTest, CloseThatWaitsForTheWriteCommitsNothing) {
-  host.get_processes().write_call_range.reset();
+  host.get_processes().write_call.reset();
   host.get_kernel().on_barrier = [&](bool) {
     host.get_processes().update_process(job, [](auto& process) { process.phase = ProcessPhase::kKilled; });
   };
@@ -181,6 +181,43 @@ TEST_F(TornWriteTest, ExitAfterTheLastRequestCommits) {
 TEST_F(TornWriteTest, CloseAfterAShortCountCommits) {
   ASSERT_TRUE(host.close_descriptor(job, handle));
   EXPECT_TRUE(read_head() == request + base.substr(kRequestLength));
+}
+
+class TornAppendTest : public TornWriteTest {
+ protected:
+  TornAppendTest() {
+    EXPECT_TRUE(host.write_text(job, handle, kRequestLength, request));
+    EXPECT_TRUE(host.get_filesystem().sync_file(*handle, host.make_caller(job)));
+    host.get_processes().write_call.reset();
+    EXPECT_TRUE(host.write_text(job, handle, 0, "edit"));
+  }
+
+  // Sends the first `request_count` of the four requests of an append with the unused offset `offset`, and exits.
+  void append_and_exit(uint64_t offset, size_t request_count, bool is_first_request_inspected) {
+    for (size_t index = 0; index < request_count; ++index) {
+      host.get_processes().write_call =
+          WriteCall{.range = {offset, 4 * kRequestLength}, .buffer_count = 4 * kRequestLength, .has_append_flag = true};
+      if (index == 0 && !is_first_request_inspected) host.get_processes().write_call.reset();
+      ASSERT_TRUE(host.write_text(job, handle, (2 + index) * kRequestLength, request));
+    }
+    host.end_process(job, ProcessPhase::kExiting);
+    host.deliver_releases();
+  }
+};
+
+TEST_F(TornAppendTest, ExitBeforeTheLastRequestCommitsNothing) {
+  append_and_exit(/*offset=*/0, /*request_count=*/3, /*is_first_request_inspected=*/true);
+  EXPECT_TRUE(read_head() == request + request);
+}
+
+TEST_F(TornAppendTest, ExitAfterTheLastRequestCommits) {
+  append_and_exit(/*offset=*/0, /*request_count=*/4, /*is_first_request_inspected=*/true);
+  EXPECT_EQ(read_head().size(), 6 * kRequestLength);
+}
+
+TEST_F(TornAppendTest, CompleteAppendCommitsIfItsFirstInspectionTimedOut) {
+  append_and_exit(/*offset=*/kRequestLength, /*request_count=*/4, /*is_first_request_inspected=*/false);
+  EXPECT_EQ(read_head().size(), 6 * kRequestLength);
 }
 
 }  // namespace
