@@ -34,6 +34,7 @@ could wait for a key instead, but every open would have to read it; that was not
 ended by itself, and the main one had then got a SIGKILL from `tgkill`. Their wait statuses were 0 and 9. Yet the process connector had sent the same single event for each, with the status 0, and
 `/proc/PID`, read without CAP_SYS_PTRACE, differed only in times and in the counts of page faults and context switches. The flags, the pending signals and the masked exit code were equal.
 The status shows only once the FLUSH is answered, and then nothing holds the parent's `wait` back. So a commit before that answer is right for one job and publishes half an edit for the other.
+Close the file before the exit, or run the job under `sparsefs edit`, which waits for its exit status.
 
 **Cost.** A sidecar, or a mount that serves other users without CAP_SYS_PTRACE, needs `commit=fsync` or
 `mount.allow_hidden_writers`. That setting brings this fault back, and those of `sidecar-*.md`. Each open reads one more

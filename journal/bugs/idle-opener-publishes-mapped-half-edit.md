@@ -28,3 +28,15 @@ mappings at that fault. Nothing shows that such a handle has no stores, and igno
 `test_close_by_an_idle_opener_publishes_no_store_that_was_made_while_it_was_open`;
 `test_close_by_an_earlier_idle_opener_does_not_publish_the_stores_of_another_process`;
 `test_close_by_an_earlier_opener_commits_the_stores_of_its_child`; and `test_close_commits_stores_to_pages_that_an_earlier_mapping_has_cached`.
+
+## The limit
+
+A parent maps a synced file, and its pages get cached. It forks a child, which opens the file `O_RDWR` and closes that descriptor.
+
+- In the first program the child has stored a whole edit to the inherited mapping, and its `close` must commit it, by the first promise
+  (`test_close_of_a_second_handle_commits_the_stores_of_its_process_to_an_inherited_mapping`).
+- In the second the parent has stored the same bytes as half of an edit, and is killed after that `close`. The head must not have them.
+
+A store to a cached page sends no request, and writeback names the parent's handle in both. Where the mount commits today, with `O_DSYNC` or after a `write` by the parent,
+the first program works, so a rule for the second would break it silently. That includes one which was considered and not built: to ignore the close of a direct handle
+since whose open no page has been cached. Run the edit under `sparsefs edit`, whose working copy no other process opens.

@@ -14,7 +14,8 @@ writeback names another handle, the opener counts as mapped. In one run the faul
 
 **Open.** A second mapping of a handle is missed if every page read during both mappings was skipped. With 23,000 other mappings in the opener,
 another process's `close` published its killed half edit in 4 of 4 runs (`test_killed_opener_that_mapped_twice_during_skipped_checks_leaves_a_draft`).
-The failed attempt above closes this gap.
+The failed attempt above closes this gap. So does a check at every page read, at 16 to 20 times the time for those faults. This gap is therefore a cost, and no impossibility.
+Skipping only an opener whose CPU time has not changed was considered and not built: the kernel updates that time at ticks, and a busy opener would be slow again.
 
 **Tests.** `test_cost_of_a_page_fault_does_not_depend_on_the_mappings_of_an_idle_opener` and
 `test_death_of_an_opener_whose_checks_were_skipped_counts_only_with_a_mapping`.

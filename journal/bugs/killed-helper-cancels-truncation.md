@@ -26,7 +26,10 @@ system calls needs both results. The sender of the signal does not tell them apa
 that has timed out. Nor does the exit status, which is 0 in both.
 
 Of the two errors, this one keeps a whole revision and is reported: the draft raises an alert, and the next `fsync` or
-rename gives `EIO`. `commit=always` commits the truncation.
+rename gives `EIO`. `commit=always` commits the truncation, and so does `sparsefs edit`, which goes by the exit status.
+
+A prototype that ignored the death of every inheritor passed the test below. It emptied a synced file when the command of
+`sh -c 'command > file'` was killed before its first write.
 
 ## Test
 

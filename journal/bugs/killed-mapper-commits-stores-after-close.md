@@ -14,7 +14,7 @@ overwrite of a synced base is abandoned. Any other change is still committed at 
 **Cost.** One read of `/proc` for each writeback of such a handle. A program that relies on its unsynced stores to survive its crash needs `commit=always`. Before Linux 6.16 `munmap` only queues the writeback, so a
 kill before that has arrived counts too.
 
-**Open.** These still commit:
+**The limit.** These still commit:
 
 - `SIGTERM`, because a pool's finished worker may keep such a mapping (`test_stores_after_the_close_of_a_terminated_process_keep_a_synced_head`, an expected failure).
 - A death beside another `O_RDWR` handle, and that of an inheritor. Either may only have read the pages. An `O_WRONLY` handle without changes cannot be mapped, so it
@@ -23,5 +23,15 @@ kill before that has arrived counts too.
   (`test_killed_parent_without_a_descriptor_does_not_abandon_the_stores_of_its_worker`).
 - A death after all pages were written back, and before Linux 6.16 one that is reaped before its first page arrives
   (`test_stores_after_the_close_of_a_killed_process_keep_a_synced_head_after_their_writeback`, an expected failure).
+
+In each pair the mount gets the same requests and the same signal. P has mapped a synced file and closed its descriptor.
+
+| Case | Needs the stores | Needs the old bytes |
+|---|---|---|
+| `SIGTERM` | P stores its last row, and its pool ends it (`test_stores_of_a_finished_worker_without_a_descriptor_survive_its_termination`) | P stores the same row as the first of ten, and is preempted |
+| Another mapper Q, which has read the page | Q stores its whole edit and exits later. P is idle, and is killed | P stores half of an edit to that cached page and is killed. Q is idle |
+| No dirty page | P stores its whole edit, which is written back. It calls `munmap`, and is killed before the mount gets to the RELEASE | P stores half of an edit, which is written back, and is killed. Its exit unmaps the file |
+
+A prototype that took every killed opener for the author protected all three, and made a draft of the finished worker's stores. Run the job under `sparsefs edit`.
 
 **Tests.** `test_stores_after_the_close_of_a_killed_process_keep_a_synced_head` and `test_killed_reader_without_a_descriptor_does_not_fail_an_edit`.

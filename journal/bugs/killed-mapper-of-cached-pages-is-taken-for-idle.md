@@ -24,5 +24,11 @@ after the last page read is missed.
 
 A model that tested this found [slow page reads](idle-opener-slows-page-reads.md), which are fixed.
 
-**Open.** A killed job with `O_DSYNC` that maps the file a second time is missed, like the [idle opener](idle-opener-publishes-mapped-half-edit.md) with that flag
-(`test_killed_synchronous_handle_that_was_mapped_twice_leaves_a_draft`).
+**The limit.** A job with `O_DSYNC` that maps the file a second time is missed (`test_killed_synchronous_handle_that_was_mapped_twice_leaves_a_draft`, an expected failure).
+A opens a synced file with that flag, maps it and unmaps it. B maps the file and reads it. A is killed, and B closes the file.
+
+- In the first program B has stored its whole edit, and A has been idle. The `close` must commit (`test_kill_of_an_idle_synchronous_opener_does_not_fail_a_mapped_edit`).
+- In the second A has mapped the file again, and stored the same bytes as half of an edit. The `close` must not commit.
+
+Neither that `mmap` nor the store sends a request, writeback names B's handle in both, and A's mappings are gone from `/proc` before the first request of its death. A prototype
+that counted the death of every `O_RDWR` opener dropped a finished edit in 5 of 5 runs. Run the job under `sparsefs edit`.

@@ -16,7 +16,14 @@ synced base is abandoned. All other changes are still committed at once.
 are certainly its own (`test_killed_mapped_edit_under_a_range_lock_keeps_a_synced_head`). A process that had finished its stores without `msync` loses them to a
 draft too, as it does without the lock.
 
-**Open.** They are still committed after `SIGTERM`, and beside another mapper.
+**The limit.** They are still committed in two cases. In each pair the mount gets the same requests and the same signal.
+
+| Case | Needs the stores | Needs the old bytes |
+|---|---|---|
+| `SIGTERM` | A pool's worker locks its range, stores its last row, and is ended by the pool (`test_stores_under_a_range_lock_of_a_worker_that_its_pool_terminates_are_committed`) | A job locks that range, stores the same row as the first of ten, and is preempted |
+| Another mapper | A and B each lock a range and map the file, and B reads the page that has both ranges. B stores its whole record, the idle A is killed, and B closes | A stores half of its record to that cached page instead, and is killed |
+
+Writeback carries the whole page and names no process. Run the job under `sparsefs edit`.
 
 **Cost.** A database that locks records and repairs a killed writer's unsynced changes itself now finds its last commit. Its surviving processes get `EIO`
 until they reopen the file. `commit=always` restores the old rule.

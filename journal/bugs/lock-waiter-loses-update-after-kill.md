@@ -13,8 +13,14 @@ critical section, which read the file without the killed writer's changes, as a 
 
 **Cost.** If such holders were parts of one save, the head has the later part without the killed one. The next `fsync` or rename by any process reports that.
 
-**What remains.** An older process that takes no lock sends the requests of a parent that adds a header to its killed worker's edit. A commit would
-publish that header over the old weights, so its exit still leaves a draft. An error at its write would break the documented retry of `fsync`.
+**The limit.** Process A is running when process B overwrites part of a synced file and is killed. A then writes at offset 0, and exits with 0 and no `close`.
+
+- In the first program A is an unrelated update, and its bytes must become the head.
+- In the second A adds the header of B's weights, and its bytes must not become the head without them
+  (`test_exit_of_a_parent_does_not_commit_its_header_without_the_weights_of_a_killed_worker`).
+
+The requests are equal, and an exit receives no error. A prototype in which the exit commits published that header over the old weights. An error at the write would break the
+documented retry of `fsync`. So the exit leaves a draft, and the next `fsync` or rename gives `EIO`. Check `fsync` or `close`, or run each update under `sparsefs edit`.
 
 **Tests.** `test_update_after_a_killed_writer_under_a_lock_file_is_committed`;
 `test_update_after_a_killed_writer_without_a_lock_is_committed`, an expected failure.

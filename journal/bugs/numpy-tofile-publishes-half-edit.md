@@ -27,7 +27,7 @@ and one of them is wrong. That also excludes a commit which the kill undoes. Onl
 both, and it would fail every program that checks the close of a duplicate. To recognize NumPy by its name or its stack
 is a guess that other libraries defeat. A second model checked this argument, and tightened it.
 
-The directory policy `commit=fsync` is the exact answer, because it says that no close publishes. `file.write(delta)`
+`sparsefs edit` is the exact answer, because no close in it publishes. So is the directory policy `commit=fsync`. `file.write(delta)`
 also avoids it. The synced revision stays in the history for `sparsefs restore`.
 
 ## Test

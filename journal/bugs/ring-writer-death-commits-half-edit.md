@@ -21,9 +21,13 @@ descriptors. And an unknown status counted as a death, so on Linux 6.12 six of s
 **Before Linux 6.15** a pidfd has no status. There each watch also has a socket of the kernel's process connector, with a filter for that process. The
 kernel sends the event after the process has become a zombie, so the mount waits up to a second for it.
 
-**Open.** The connector serves only the host's network, PID and user namespaces, and before Linux 6.6 needs CAP_NET_ADMIN. Without it, the death of a
+**The limit.** The connector serves only the host's network, PID and user namespaces, and before Linux 6.6 needs CAP_NET_ADMIN. Without it, the death of a
 reaped writer still commits before Linux 6.15. The first test is an expected failure there. Its case `reaped` showed the fault in a guest with
 Linux 6.12, under `unshare --net`.
+
+No rule can work there. A job registers a file with a ring, closes its descriptor and writes 1 MiB through the ring. In the first program that is its whole edit, and it exits with 0. In the
+second it is the first part, and it is killed. Its parent reaps it at once. The mount then gets one RELEASE, which names no process, and the kernel has kept no status. Taking the unknown status for
+a death is the failed attempt above. Keep a descriptor open, mount as root in the host's namespaces, or run the job under `sparsefs edit`, which is that parent.
 
 **Tests.** `test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit`,
 `test_exit_of_a_writer_whose_file_only_a_ring_holds_commits` and `test_files_of_one_writer_share_one_pidfd`.

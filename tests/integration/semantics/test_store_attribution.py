@@ -234,10 +234,10 @@ def test_exit_of_one_of_two_mappers_that_store_does_not_publish_the_other(testbe
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither a request nor writeback shows that mapping")
 def test_killed_synchronous_handle_that_was_mapped_twice_leaves_a_draft(testbed):
     base = publish_synced_file(testbed)
-    victim = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR | os.O_DSYNC); mmap.mmap(fd, 0).close()")
-    survivor = start_job_that_has_read_its_pages(testbed)
-    victim.run_statements("mapping = mmap.mmap(fd, 0); mapping[:4] = b'half'").kill_process()
-    survivor.run_statements("os.close(fd)", errno.EIO)
+    killed_process = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR | os.O_DSYNC); mmap.mmap(fd, 0).close()")
+    remaining_writer = start_job_that_has_read_its_pages(testbed)
+    killed_process.run_statements("mapping = mmap.mmap(fd, 0); mapping[:4] = b'half'").kill_process()
+    remaining_writer.run_statements("os.close(fd)", errno.EIO)
     testbed.assert_head(base)
 
 
@@ -245,19 +245,19 @@ def test_killed_synchronous_handle_that_was_mapped_twice_leaves_a_draft(testbed)
 def test_killed_opener_that_mapped_twice_during_skipped_checks_leaves_a_draft(testbed):
     testbed.use_private_mount()
     base = publish_synced_file(testbed)
-    victim = start_opener_with_many_mappings(testbed)
-    victim.run_statements("mappings += [mmap.mmap(-1, 1) for _ in range(20000)]; mmap.mmap(fd, 0).close()")
-    survivor = Job(testbed).run_statements(f"{MAP_FILE}; mapping[0]")
+    killed_process = start_opener_with_many_mappings(testbed)
+    killed_process.run_statements("mappings += [mmap.mmap(-1, 1) for _ in range(20000)]; mmap.mmap(fd, 0).close()")
+    remaining_writer = Job(testbed).run_statements(f"{MAP_FILE}; mapping[0]")
     reader = Job(testbed).run_statements(
         "fd = os.open(path, os.O_RDONLY); os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)"
     )
     reader.run_statements(
         f"for _ in range(1000): os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED); os.pread(fd, 1, {MIB})"
     )
-    victim.run_statements("mapping = mmap.mmap(fd, 0)")
-    survivor.run_statements("mapping[0]")
-    victim.run_statements("mapping[:4] = b'half'").kill_process()
-    survivor.run_statements("try: os.close(fd)\nexcept OSError: pass")
+    killed_process.run_statements("mapping = mmap.mmap(fd, 0)")
+    remaining_writer.run_statements("mapping[0]")
+    killed_process.run_statements("mapping[:4] = b'half'").kill_process()
+    remaining_writer.run_statements("try: os.close(fd)\nexcept OSError: pass")
     testbed.assert_head(base)
 
 
