@@ -98,37 +98,37 @@ TEST_F(KilledWriterTest, OpenThatExpiresDuringADiscardDoesNotGetTheOldBase) {
 TEST_F(KilledWriterTest, DeathOfARingWriterIsFoundBeforeItsRelease) {
   for (const bool has_survivor : {false, true}) {
     create_file();
-    const ProcessId survivor = host.start_process();
-    const FileHandlePointer handle = has_survivor ? open_and_write(survivor, 3, "!") : nullptr;
+    const ProcessId remaining_writer = host.start_process();
+    const FileHandlePointer handle = has_survivor ? open_and_write(remaining_writer, 3, "!") : nullptr;
     const ProcessId writer = host.start_process();
     ASSERT_TRUE(host.write_text(writer, unwrap(host.open_file(writer, name, O_WRONLY | O_NONBLOCK)), 0, "K"));
     host.get_processes().update_process(writer, [](auto& state) { state = {.phase = ProcessPhase::kKilled}; });
-    EXPECT_FALSE(has_survivor && host.close_descriptor(survivor, handle));
+    EXPECT_FALSE(has_survivor && host.close_descriptor(remaining_writer, handle));
     EXPECT_EQ(read_new_open(host), "base");
     expect_draft();
   }
 }
 
 TEST_F(KilledWriterTest, CloseThatOutlastsItsWaitForADyingWriterCommitsNothing) {
-  const ProcessId survivor = host.start_process();
-  const FileHandlePointer handle = open_and_write(survivor, 3, "!");
+  const ProcessId remaining_writer = host.start_process();
+  const FileHandlePointer handle = open_and_write(remaining_writer, 3, "!");
   sync_base();
-  const ProcessId victim = host.fork_process(survivor);
-  ASSERT_TRUE(host.write_text(victim, handle, 0, "K"));
-  host.get_processes().update_process(victim, [](auto& state) { state.phase = ProcessPhase::kKilled; });
-  EXPECT_FALSE(host.close_descriptor(survivor, handle));
+  const ProcessId killed_process = host.fork_process(remaining_writer);
+  ASSERT_TRUE(host.write_text(killed_process, handle, 0, "K"));
+  host.get_processes().update_process(killed_process, [](auto& state) { state.phase = ProcessPhase::kKilled; });
+  EXPECT_FALSE(host.close_descriptor(remaining_writer, handle));
   EXPECT_EQ(read_head(), "base");
 }
 
 TEST_F(KilledWriterTest, SyncedBaseIsProtectedAfterTheHeadHasMoved) {
-  const ProcessId survivor = host.start_process();
-  const FileHandlePointer handle = open_and_write(survivor, 4, "tail");
+  const ProcessId remaining_writer = host.start_process();
+  const FileHandlePointer handle = open_and_write(remaining_writer, 4, "tail");
   sync_base();
   publish_text("newer");
-  const ProcessId victim = host.fork_process(survivor);
-  ASSERT_TRUE(host.write_text(victim, handle, 0, "K"));
-  kill_process(victim);
-  EXPECT_FALSE(host.close_descriptor(survivor, handle));
+  const ProcessId killed_process = host.fork_process(remaining_writer);
+  ASSERT_TRUE(host.write_text(killed_process, handle, 0, "K"));
+  kill_process(killed_process);
+  EXPECT_FALSE(host.close_descriptor(remaining_writer, handle));
   EXPECT_EQ(read_head(), "newer");
 }
 
@@ -150,9 +150,9 @@ TEST_F(KilledWriterTest, ProcessThatWritesDuringTheCloseOfADuplicateRemainsALivi
   };
   ASSERT_TRUE(host.close_descriptor(writer, handle));
   host.get_kernel().on_barrier = nullptr;
-  const ProcessId victim = host.start_process();
-  open_and_write(victim, 4, "!");
-  kill_process(victim);
+  const ProcessId killed_process = host.start_process();
+  open_and_write(killed_process, 4, "!");
+  kill_process(killed_process);
   EXPECT_EQ(read_head(), "Base");
   ASSERT_TRUE(host.close_descriptor(writer, handle));
   EXPECT_EQ(read_head(), "BAse!");
@@ -263,10 +263,10 @@ TEST_F(KilledWriterTest, BytesOfARefusedCommitAreNotPartOfTheSyncedBase) {
   for (const bool overwrites_base : {false, true}) {
     create_file();
     sync_base();
-    const ProcessId survivor = host.start_process();
-    const FileHandlePointer handle = unwrap(host.open_file(survivor, name, O_RDWR));
+    const ProcessId remaining_writer = host.start_process();
+    const FileHandlePointer handle = unwrap(host.open_file(remaining_writer, name, O_RDWR));
     const auto kill_writing_child = [&](uint64_t offset, std::string_view text) {
-      const ProcessId child = host.fork_process(survivor);
+      const ProcessId child = host.fork_process(remaining_writer);
       ASSERT_TRUE(host.write_text(child, handle, offset, text));
       kill_process(child);
     };
@@ -274,8 +274,8 @@ TEST_F(KilledWriterTest, BytesOfARefusedCommitAreNotPartOfTheSyncedBase) {
     kill_writing_child(4, "tail");
     kill_writing_child(overwrites_base ? 3 : 4, "K");
     EXPECT_EQ(read_head(), "newer");
-    ASSERT_TRUE(host.write_text(survivor, handle, 8, "S"));
-    EXPECT_EQ(host.close_descriptor(survivor, handle).has_value(), !overwrites_base);
+    ASSERT_TRUE(host.write_text(remaining_writer, handle, 8, "S"));
+    EXPECT_EQ(host.close_descriptor(remaining_writer, handle).has_value(), !overwrites_base);
     EXPECT_EQ(read_head(), overwrites_base ? "newer" : "baseKailS");
   }
 }
@@ -289,15 +289,17 @@ TEST_F(KilledWriterTest, WritesOfAFailedUnlockKeepTheKeyWhenAKilledHolderRelease
   };
   const ProcessId closer = host.start_process();
   store.stalls_puts = true;
-  cancel_close(closer, open_and_write(closer, 0, "B"));  // The commit of this other file delays the victim's release.
+  cancel_close(closer,
+               open_and_write(closer, 0, "B"));  // The commit of this other file delays the killed_process's release.
   name = "locked";
   create(metadata::kRootInodeId, name);
-  const ProcessId victim = host.start_process();
+  const ProcessId killed_process = host.start_process();
   const ProcessId writer = host.start_process();
   const FileHandlePointer handle = unwrap(host.open_file(writer, name, O_RDWR));
-  EXPECT_TRUE(lock_byte(victim, *unwrap(host.open_file(victim, name, O_RDWR)), 0, LockMode::kExclusive));
+  EXPECT_TRUE(
+      lock_byte(killed_process, *unwrap(host.open_file(killed_process, name, O_RDWR)), 0, LockMode::kExclusive));
   EXPECT_TRUE(lock_byte(writer, *handle, 1, LockMode::kExclusive));
-  host.end_process(victim, ProcessPhase::kKilled);
+  host.end_process(killed_process, ProcessPhase::kKilled);
   EXPECT_TRUE(host.write_text(writer, handle, 1, "W"));
   host.get_kernel().fails_barriers = true;
   EXPECT_FALSE(lock_byte(writer, *handle, 1, std::nullopt));
@@ -332,10 +334,10 @@ TEST_F(KilledWriterTest, CloseThatIsCancelledDuringAClassificationCommits) {
   const ProcessId closer = host.start_process();
   ASSERT_TRUE(host.close_descriptor(closer, open_and_write(closer, 6, "!")));  // Leaves a hole.
   const FileHandlePointer handle = open_and_write(closer, 5, "2");
-  const ProcessId victim = host.start_process();
-  open_and_write(victim, 3, "e1");
+  const ProcessId killed_process = host.start_process();
+  open_and_write(killed_process, 3, "e1");
   store.stalls_gets = true;
-  auto death = std::async(std::launch::async, [&] { host.end_process(victim, ProcessPhase::kKilled); });
+  auto death = std::async(std::launch::async, [&] { host.end_process(killed_process, ProcessPhase::kKilled); });
   wait_until([&] { return host.get_filesystem().get_committer().has_failed_changes(*handle); });
   cancel_close(closer, handle);
   store.stalls_gets = false;
@@ -364,15 +366,15 @@ TEST_F(KilledWriterTest, DraftIsInTheHistoryWhenTheOpenReturns) {
 
 TEST_F(KilledWriterTest, ChangesUnderAnEndedLockCannotBeSynced) {
   sync_base();
-  const ProcessId survivor = host.start_process();
-  const FileHandlePointer survivor_handle = unwrap(host.open_file(survivor, name, O_RDWR));
+  const ProcessId remaining_writer = host.start_process();
+  const FileHandlePointer survivor_handle = unwrap(host.open_file(remaining_writer, name, O_RDWR));
   unwrap(host.open_file(host.start_process(), name, O_RDONLY));  // Keeps the file open through the discard.
   const ProcessId writer = host.start_process();
   const FileHandlePointer handle = unwrap(host.open_file(writer, name, O_RDWR));
   ASSERT_TRUE(set_lock(writer, *handle, LockMode::kExclusive));
   ASSERT_TRUE(host.write_text(writer, handle, 0, "K"));
   kill_process(writer);
-  EXPECT_TRUE(has_error_code(host.sync_file(survivor, survivor_handle), ErrorCode::kStale));
+  EXPECT_TRUE(has_error_code(host.sync_file(remaining_writer, survivor_handle), ErrorCode::kStale));
   const ProcessId next = host.start_process();
   ASSERT_TRUE(host.close_descriptor(next, open_and_write(next, 3, "!")));
   EXPECT_EQ(read_head(), "bas!");
@@ -434,13 +436,13 @@ TEST_F(KilledWriterTest, RestartedJobNeitherGetsNorClearsTheError) {
 }
 
 TEST_F(KilledWriterTest, FailedRenameLeavesAbandonedChangesToASurvivor) {
-  const ProcessId survivor = host.start_process();
-  const FileHandlePointer handle = open_and_write(survivor, 3, "!");
+  const ProcessId remaining_writer = host.start_process();
+  const FileHandlePointer handle = open_and_write(remaining_writer, 3, "!");
   kill_new_writer();
-  EXPECT_FALSE(rename_file(survivor));
-  ASSERT_TRUE(host.sync_file(survivor, handle));
+  EXPECT_FALSE(rename_file(remaining_writer));
+  ASSERT_TRUE(host.sync_file(remaining_writer, handle));
   EXPECT_EQ(read_head(), "Kas!");
-  EXPECT_TRUE(rename_file(survivor));
+  EXPECT_TRUE(rename_file(remaining_writer));
 }
 
 TEST_F(KilledWriterTest, RenameThatOvertakesTheReleaseFailsOnce) {
@@ -563,24 +565,24 @@ TEST_F(DeathDuringCommitTest, LockOfAnEarlierKilledWriterKeepsTheProtection) {
 }
 
 TEST_F(DeathDuringCommitTest, ResizeAfterTheDeathKeepsTheProtection) {
-  const ProcessId survivor = host.start_process();
-  const FileHandlePointer handle = unwrap(host.open_file(survivor, name, O_RDWR));
+  const ProcessId remaining_writer = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(remaining_writer, name, O_RDWR));
   start_stalled_commit(4, "tail");
   write_and_kill(0, "K");
-  EXPECT_TRUE(host.write_text(survivor, handle, 8, "!"));
+  EXPECT_TRUE(host.write_text(remaining_writer, handle, 8, "!"));
   resume_store();
-  EXPECT_FALSE(host.close_descriptor(survivor, handle));
+  EXPECT_FALSE(host.close_descriptor(remaining_writer, handle));
   EXPECT_EQ(read_head(), "basetail");
 }
 
 TEST_F(DeathDuringCommitTest, OverwriteAfterTheDeathIsNoPartOfItsEdit) {
-  const ProcessId survivor = host.start_process();
-  const FileHandlePointer handle = unwrap(host.open_file(survivor, name, O_RDWR));
+  const ProcessId remaining_writer = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(remaining_writer, name, O_RDWR));
   start_stalled_commit(5, "!");
   write_and_kill(3, "e1!");  // Fills the hole, and repeats a byte of the base and one of the running commit.
-  EXPECT_TRUE(host.write_text(survivor, handle, 3, "E"));
+  EXPECT_TRUE(host.write_text(remaining_writer, handle, 3, "E"));
   resume_store();
-  EXPECT_TRUE(host.close_descriptor(survivor, handle));
+  EXPECT_TRUE(host.close_descriptor(remaining_writer, handle));
   EXPECT_EQ(read_head(), "basE1!");
 }
 
@@ -618,9 +620,9 @@ TEST_F(DeathDuringCommitTest, OpenAndTruncationDoNotWaitForTheCommits) {
 }
 
 TEST_F(DeathDuringCommitTest, RangeLockHolderIsCommittedAfterAnotherDeathIsClassified) {
-  const ProcessId survivor = host.start_process();
-  ASSERT_TRUE(host.close_descriptor(survivor, open_and_write(survivor, 7, "!")));  // Leaves a hole.
-  open_and_write(survivor, 6, "3");
+  const ProcessId remaining_writer = host.start_process();
+  ASSERT_TRUE(host.close_descriptor(remaining_writer, open_and_write(remaining_writer, 7, "!")));  // Leaves a hole.
+  open_and_write(remaining_writer, 6, "3");
   const ProcessId lock_holder = host.start_process();
   open_and_write(lock_holder, 5, "2")->record_range_lock();
   store.stalls_gets = true;
@@ -659,16 +661,16 @@ TEST_F(DeathDuringCommitTest, OnlyARunningFsyncMakesASyncedBase) {
 TEST_F(DeathDuringCommitTest, RefusedCloseDuringAnFsyncDoesNotProlongTheAbandonment) {
   const ProcessId closer = host.start_process();
   const FileHandlePointer closed_handle = open_and_write(closer, 1, "A");
-  const ProcessId survivor = host.start_process();
-  const FileHandlePointer handle = open_and_write(survivor, 2, "S");
+  const ProcessId remaining_writer = host.start_process();
+  const FileHandlePointer handle = open_and_write(remaining_writer, 2, "S");
   write_and_kill(0, "K");
   host.wait_until_settled();
   std::future<Status> sync = start_stalled_flush(handle, metadata::CommitKind::kSync);
   EXPECT_FALSE(host.close_descriptor(closer, closed_handle));
-  EXPECT_TRUE(host.write_text(survivor, handle, 3, "E"));
+  EXPECT_TRUE(host.write_text(remaining_writer, handle, 3, "E"));
   store.stalls_puts = false;
   EXPECT_TRUE(sync.get());
-  EXPECT_TRUE(host.close_descriptor(survivor, handle));
+  EXPECT_TRUE(host.close_descriptor(remaining_writer, handle));
   EXPECT_EQ(read_head(), "KASE");
 }
 
