@@ -1,4 +1,4 @@
-# A full data directory can still hide lost writes, or report synced ones (open)
+# A full data directory can hide lost writes, and reported synced ones
 
 **Found by.** A model that tested [the reserve of the discard log](full-data-directory-hides-lost-stores.md). Release 0.3.0 has no reserve at all.
 
@@ -17,6 +17,9 @@ In the reverse case, files were changed before the disk filled, and synced after
 | Refuse writes that have no record | Fails jobs whose writes need only memory |
 | Store each commit in the reserve | Those records take the slots of dirty files, which trades a false error for a missing one |
 
-Storing only the commits of files that the log has as dirty, in slots that a dirty file may take, could fix the reverse case. It was not tried.
+**Fix of the reverse case.** The reserve stores the commit of a file that the log has as dirty. Any other record may take that slot, so no error goes missing for it.
 
-**Tests,** both expected to fail. `test_lost_write_is_reported_if_the_first_start_was_on_a_full_data_directory` and `test_write_that_was_synced_on_a_full_data_directory_gives_no_error_after_a_crash`.
+**Why the first case is a limit.** A disk that has had no free block since the first start holds the same bytes after a crash, whether writes were lost or not. Promise 5 allows that loss, and each call on the writer's own
+descriptor fails. Remedy: free 2 MiB there before the first start.
+
+**Tests.** `test_write_that_was_synced_on_a_full_data_directory_gives_no_error_after_a_crash`, and `test_lost_write_is_reported_if_the_first_start_was_on_a_full_data_directory`, an expected failure.

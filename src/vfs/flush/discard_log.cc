@@ -104,20 +104,27 @@ DiscardLog::Records DiscardLog::read_records() {
   if (!text && text.error().code != ErrorCode::kNotFound) {
     spdlog::error("no call will report the discards of the previous mount process: {}", text.error().message);
   }
-  std::string lines = text.value_or("");
-  for (const std::string& line : reserve_.load_lines()) lines += line;
-  for (const auto line : std::views::split(lines, '\n')) {
-    if (line.empty()) continue;
+  const auto add_line = [&](std::string_view line) -> std::optional<InodeId> {
     ++line_count_;
-    auto decoded = etcd::decode_json(std::string_view(line), path_.string(),
-                                     [&](const Json& json) { return decode_line(json, boot_id_); });
-    if (decoded) {
-      records[decoded->first] = std::move(decoded->second);
-    } else {
+    auto decoded =
+        etcd::decode_json(line, path_.string(), [&](const Json& json) { return decode_line(json, boot_id_); });
+    if (!decoded) {
       spdlog::warn("skipping a line: {}", decoded.error().message);
+      return std::nullopt;
     }
+    records[decoded->first] = std::move(decoded->second);
+    if (is_empty(records[decoded->first])) records.erase(decoded->first);
+    return decoded->first;
+  };
+  const std::string lines = text.value_or("");
+  for (const auto line : std::views::split(lines, '\n')) {
+    if (!line.empty()) add_line(std::string_view(line));
   }
-  std::erase_if(records, [](const auto& record) { return is_empty(record.second); });
+  logged_ids_ = records | std::views::keys | std::ranges::to<std::set>();
+  for (const std::string& line : reserve_.load_lines()) {
+    if (const auto inode_id = add_line(line); inode_id && !records.contains(*inode_id))
+      cancelled_ids_.insert(*inode_id);
+  }
   return records;
 }
 
@@ -126,7 +133,14 @@ void DiscardLog::append_record(InodeId inode_id, const Record& record) {
   ++line_count_;
   const Status status = append_text(path_, encode_line(inode_id, record, boot_id_));
   record_result(status);
-  status || is_empty(record) ? reserve_.erase_line(inode_id) : store_in_reserve(inode_id, record);
+  cancelled_ids_.erase(inode_id);
+  if (!status) return is_empty(record) ? cancel_logged_record(inode_id) : store_in_reserve(inode_id, record);
+  reserve_.erase_line(inode_id);
+  if (is_empty(record)) {
+    logged_ids_.erase(inode_id);
+  } else {
+    logged_ids_.insert(inode_id);
+  }
 }
 
 void DiscardLog::replace_records(const Records& records) {
@@ -143,6 +157,8 @@ void DiscardLog::replace_records(const Records& records) {
   reserve_.load_lines();  // The other process of a handover may have changed them.
   if (status) {
     reserve_.erase_all_lines();
+    logged_ids_ = records | std::views::keys | std::ranges::to<std::set>();
+    cancelled_ids_.clear();
     has_reserve_failed_ = false;
     line_count_ = records.size();
     retry_time_.reset();
@@ -169,9 +185,22 @@ void DiscardLog::store_in_reserve(InodeId inode_id, const Record& record) {
     const InodeId directory_id = record.entry ? record.entry->directory_id : record.dirty_directory_id.value_or(0);
     line = encode_line(inode_id, {.dirty_directory_id = directory_id}, boot_id_);
   }
-  const Status status = reserve_.put_line(inode_id, line);
+  Status status = reserve_.put_line(inode_id, line);
+  // A needless error is better than a missing one.
+  if (has_error_code(status, ErrorCode::kNoSpace) && !cancelled_ids_.empty()) {
+    reserve_.erase_line(cancelled_ids_.extract(cancelled_ids_.begin()).value());
+    status = reserve_.put_line(inode_id, line);
+  }
   if (!status && !std::exchange(has_reserve_failed_, true)) {
     spdlog::error("a restart of this mount may forget which writes it has discarded: {}", status.error().message);
+  }
+}
+
+void DiscardLog::cancel_logged_record(InodeId inode_id) {
+  if (logged_ids_.contains(inode_id) && reserve_.put_line(inode_id, encode_line(inode_id, {}, boot_id_))) {
+    cancelled_ids_.insert(inode_id);
+  } else {
+    reserve_.erase_line(inode_id);
   }
 }
 

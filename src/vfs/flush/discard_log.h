@@ -45,12 +45,16 @@ class DiscardLog {
 
  private:
   void store_in_reserve(metadata::InodeId inode_id, const Record& record);
+  // For a file that has no record any more, while the log cannot be written.
+  void cancel_logged_record(metadata::InodeId inode_id);
   void record_result(const Status& status);
 
   const std::filesystem::path path_;
   const std::string boot_id_;
-  ReserveFile reserve_;              // Its lines are newer than those of the file.
-  bool has_reserve_failed_ = false;  // Since the last rewrite.
+  ReserveFile reserve_;                        // Its lines are newer than those of the file.
+  bool has_reserve_failed_ = false;            // Since the last rewrite.
+  std::set<metadata::InodeId> logged_ids_;     // Of the files whose last line in the log is not empty.
+  std::set<metadata::InodeId> cancelled_ids_;  // Of those whose line in the reserve is empty. Any record may evict it.
   size_t line_count_ = 0;
   std::optional<Deadline> retry_time_;  // Present if the file lacks a record.
   std::function<void()> on_failure_;

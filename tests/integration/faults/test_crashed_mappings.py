@@ -115,7 +115,6 @@ def test_lost_write_is_reported_if_the_first_start_was_on_a_full_data_directory(
 
 
 @requires_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reserve stores no record of a commit")
 def test_write_that_was_synced_on_a_full_data_directory_gives_no_error_after_a_crash(testbed, tmp_path):
     use_small_data_disk(testbed, tmp_path)
     job = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY); os.pwrite(fd, b'x', 0)")
