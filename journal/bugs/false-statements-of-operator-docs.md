@@ -1,6 +1,6 @@
-# Four false statements about `restore`, `diff` and discarding a filesystem (three are open)
+# Four false statements about `restore`, `diff` and discarding a filesystem
 
-**Found by** a model that followed the manual literally. Release 0.3.0 behaves in the same way. The manual now describes what happens; no fix was built.
+**Found by** a model that followed the manual literally. Release 0.3.0 behaves in the same way. The first three are fixed in the commands, and the last in the manual.
 
 | Statement | What happens | Cause |
 |---|---|---|
@@ -9,5 +9,8 @@
 | `diff` accepts a removed directory | Only with two snapshots | `compare_trees` opens both sides |
 | Removing `filesystem.json` discards a filesystem | The mounts refuse to start | The store nodes still hold its data, which is the intended guard. The procedure lacked a step |
 
-**Tests.** `test_restore_keeps_an_unchanged_file_with_two_names_in_the_snapshot`, `test_restore_of_one_file_creates_its_removed_parent` and
-`test_diff_compares_a_snapshot_with_its_removed_directory`, which are expected failures.
+**Fix.** `restore` compares every name of a file before it decides, and keeps the file if they all are unchanged names of one inode. It creates the missing parents of a
+file as the snapshot has them. `diff` lists a removed directory and its entries as removed.
+
+**Tests.** `test_restore_replaces_every_name_of_a_file_if_one_differs`, `test_restore_keeps_an_unchanged_file_with_two_names_in_the_snapshot`, `test_restore_of_one_file_creates_its_removed_parent` and
+`test_diff_compares_a_snapshot_with_its_removed_directory`.

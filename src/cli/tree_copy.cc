@@ -21,7 +21,8 @@ struct PlannedEntry {
   std::string name;
   struct stat attributes{};
   bool removes_old_entry = false;  // One of the two is a directory, and the other is not.
-  std::string staged_name;         // Empty for a directory.
+  std::string staged_name;         // Empty for a directory, and for an old file that stays.
+  bool needs_recommit = false;     // The old file stays.
   // The rest is for a directory.
   bool is_new = false;
   std::vector<PlannedEntry> children;
@@ -160,16 +161,42 @@ Result<OpenDirectory> create_subdirectory_with_policy(const OpenDirectory& paren
   return std::unexpected(status.error());
 }
 
-// A background commit or an unsynced write applies as long as its base is the head. It would undo the restore of a file
-// that looks unchanged, or fail a later rename or fsync.
-bool may_have_uncommitted_writes(const OpenDirectory& directory, const struct stat& attributes) {
-  if (!S_ISREG(attributes.st_mode)) return false;
+// What can still undo the restore of a file that looks unchanged, or fail a later rename or fsync: a background commit
+// or an unsynced write applies as long as its base is the head.
+enum class PendingWrites {
+  kNone,
+  kPossible,  // Another host has the file open. If it has lost etcd, it cannot announce a background commit.
+  kPresent,
+};
+
+PendingWrites find_pending_writes(const OpenDirectory& directory, const struct stat& attributes) {
+  if (!S_ISREG(attributes.st_mode)) return PendingWrites::kNone;
   const auto holders =
       fuse::query_open_file(directory.file, directory.path,
                             {{"command", "holders"}, {"inode", attributes.st_ino}, {"includes_unsynced_writes", true}});
-  return !holders || std::ranges::any_of(*holders, [](const nlohmann::json& holder) {
+  const auto has_writes = [](const nlohmann::json& holder) {
     return holder.contains("has_background_commit") || holder.contains("has_unsynced_writes");
-  });
+  };
+  if (!holders || std::ranges::any_of(*holders, has_writes)) return PendingWrites::kPresent;
+  const auto is_remote = [](const nlohmann::json& holder) { return !holder.contains("is_local"); };
+  return std::ranges::any_of(*holders, is_remote) ? PendingWrites::kPossible : PendingWrites::kNone;
+}
+
+// Commits the head of the file `name` again, so that it is the base of no pending write.
+Status recommit_file(const OpenDirectory& directory, const std::string& name) {
+  const struct stat attributes = TRY(directory.read_entry_attributes(name));
+  const std::filesystem::path path = directory.path / name;
+  // The head of a new file is in no history.
+  if (attributes.st_size == 0) {
+    TRY(TRY(directory.open_file(name, O_RDWR | O_TRUNC)).sync());
+  } else {
+    const File file = TRY(directory.open_file(name, O_RDWR));
+    const auto identity = TRY(fuse::query_open_file(file, path, {{"command", "snapshot"}, {"action", "identify"}}));
+    TRY(fuse::query_open_file(file, path, {{"command", "restore"}, {"sequence", identity["sequence"]}}));
+  }
+  const std::array times{attributes.st_atim, attributes.st_mtim};
+  std::ignore = ::utimensat(directory.file.descriptor(), name.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
+  return {};
 }
 
 // The first phase of a restore: clones entries into a staging directory, and changes nothing else.
@@ -220,15 +247,8 @@ class RestorePlanner {
         const OpenDirectory source_subdirectory = TRY(source.open_subdirectory(name));
         TRY(plan_directory(source_subdirectory, subdirectory ? &*subdirectory : nullptr, entry));
       } else {
-        // An entry that cannot be compared is replaced, and so is each name of a file that has several in the source.
-        // If the source has separate files for the names of an old one, only the first name stays.
-        if (has_counterpart && attributes.st_nlink == 1 && !may_have_uncommitted_writes(*target, old_entry.mapped()) &&
-            compare_entries(name, source, attributes, *target, old_entry.mapped()) == EntryDifference::kNone &&
-            (old_entry.mapped().st_nlink == 1 || kept_inode_numbers_.insert(old_entry.mapped().st_ino).second)) {
-          continue;
-        }
-        entry.staged_name = std::to_string(staged_count_++);
-        TRY(stage_entry(source, entry));
+        TRY(plan_file(source, has_counterpart ? target : nullptr, has_counterpart ? old_entry.mapped() : attributes,
+                      entry));
       }
       plan.children.push_back(std::move(entry));
     }
@@ -243,7 +263,46 @@ class RestorePlanner {
     return {};
   }
 
+  // Must follow the last plan_directory(). A file with several names in the source stays if each of them is unchanged
+  // and they all are one old file. If the source has separate files for the names of an old one, only the first stays.
+  void keep_unchanged_links(PlannedEntry& plan) {
+    for (PlannedEntry& entry : plan.children) {
+      keep_unchanged_links(entry);
+      const auto link = unchanged_links_.find(entry.attributes.st_ino);
+      if (link != unchanged_links_.end() && link->second && try_keep_file(*link->second, entry)) {
+        entry.staged_name.clear();
+      } else if (!entry.staged_name.empty()) {
+        entry.needs_recommit = false;
+      }
+    }
+  }
+
  private:
+  // For any type but a directory. `target` is null if it has no such entry. One that cannot be compared is replaced.
+  Status plan_file(const OpenDirectory& source, const OpenDirectory* target, const struct stat& old_attributes,
+                   PlannedEntry& entry) {
+    const PendingWrites writes = target ? find_pending_writes(*target, old_attributes) : PendingWrites::kNone;
+    const bool is_writable = writes != PendingWrites::kNone &&
+                             ::faccessat(target->file.descriptor(), entry.name.c_str(), R_OK | W_OK, AT_EACCESS) == 0;
+    // A replacement also ends the error that the writer's host has recorded, but separates the file's other names.
+    const bool is_unchanged =
+        target != nullptr && (writes != PendingWrites::kPresent || (old_attributes.st_nlink > 1 && is_writable)) &&
+        compare_entries(entry.name, source, entry.attributes, *target, old_attributes) == EntryDifference::kNone;
+    entry.needs_recommit = is_writable;
+    if (entry.attributes.st_nlink > 1) {
+      const auto [link, is_first] = unchanged_links_.emplace(entry.attributes.st_ino, old_attributes.st_ino);
+      if (!is_unchanged || link->second != old_attributes.st_ino) link->second.reset();
+    } else if (is_unchanged && try_keep_file(old_attributes.st_ino, entry)) {
+      return {};
+    }
+    entry.staged_name = std::to_string(staged_count_++);
+    return stage_entry(source, entry);
+  }
+
+  bool try_keep_file(ino_t old_inode_number, const PlannedEntry& entry) {
+    return kept_files_.emplace(old_inode_number, entry.attributes.st_ino).first->second == entry.attributes.st_ino;
+  }
+
   Status stage_entry(const OpenDirectory& source, const PlannedEntry& entry) {
     const int descriptor = staging_.file.descriptor();
     const std::string& name = entry.staged_name;
@@ -271,7 +330,9 @@ class RestorePlanner {
   const std::stop_token& stop_token_;
   uint64_t staged_count_ = 0;
   std::map<ino_t, std::string> staged_links_;
-  std::set<ino_t> kept_inode_numbers_;
+  // For each file with several names in the source: the old file that has them all unchanged, if any.
+  std::map<ino_t, std::optional<ino_t>> unchanged_links_;
+  std::map<ino_t, ino_t> kept_files_;  // The source of each old file that stays.
 };
 
 // The second phase. A stop request does not interrupt it, since that would leave a mixture of two trees.
@@ -287,6 +348,8 @@ Status apply_plan(const PlannedEntry& plan, const OpenDirectory& staging, const 
       ++report.replaced_count;
       continue;
     }
+    if (entry.needs_recommit) TRY(recommit_file(target, entry.name));
+    if (!S_ISDIR(entry.attributes.st_mode)) continue;
     const OpenDirectory subdirectory =
         TRY(entry.is_new ? create_subdirectory_with_policy(target, entry.name, entry.own_policy)
                          : target.open_subdirectory(entry.name));
@@ -308,9 +371,10 @@ Result<RestoreReport> restore_directory(const OpenDirectory& source, const OpenD
   make_writable(target);
   const OpenDirectory staging = TRY(create_private_subdirectory(target, staging_name));
   RestoreReport report;
-  Status status =
-      RestorePlanner(staging, old_attributes, deletes_extra_entries, stop_token).plan_directory(source, &target, plan);
+  RestorePlanner planner(staging, old_attributes, deletes_extra_entries, stop_token);
+  Status status = planner.plan_directory(source, &target, plan);
   if (status) {
+    planner.keep_unchanged_links(plan);
     status = apply_plan(plan, staging, target, deletes_extra_entries, report);
     if (!status) status.error().message += "; the copy is incomplete, so run the command again";
   }
@@ -410,6 +474,26 @@ Result<std::vector<std::filesystem::path>> create_parents(const std::filesystem:
                                             path == paths.back() ? inherited : metadata::PolicyValues()));
     TRY(copy_attributes(parent, ".", attributes));
   }
+  return paths;
+}
+
+Result<std::vector<std::filesystem::path>> restore_parents(const std::filesystem::path& source,
+                                                           const std::filesystem::path& target) {
+  const std::filesystem::path parent_path = target.parent_path();
+  if (std::error_code error; parent_path.empty() || exists(parent_path, error))
+    return std::vector<std::filesystem::path>();
+  const std::filesystem::path source_path = source.parent_path();
+  const OpenDirectory source_directory = TRY(OpenDirectory::open(source_path));
+  const auto identity = fuse::query_mount(source_path / "..", {{"command", "snapshot"}, {"action", "identify"}});
+  const bool is_top = TRY(identity)["snapshot"] == 0;
+  std::vector<std::filesystem::path> paths =
+      TRY(is_top ? create_parents(source_path, parent_path) : restore_parents(source_path, parent_path));
+  const OpenDirectory parent =
+      TRY(create_subdirectory_with_policy(TRY(open_parent_directory(parent_path)), parent_path.filename(),
+                                          TRY(read_policy(source_directory, "own_policy"))));
+  struct stat attributes = TRY(source_directory.read_attributes());
+  attributes.st_mode |= S_IRWXU;
+  TRY(copy_attributes(parent, ".", attributes));
   return paths;
 }
 

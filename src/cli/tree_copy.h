@@ -28,6 +28,11 @@ Status copy_effective_policy(const std::filesystem::path& source, const std::fil
 Result<std::vector<std::filesystem::path>> create_parents(const std::filesystem::path& source,
                                                           const std::filesystem::path& target);
 
+// Creates the missing ancestors of `target` as those of the entry `source` are in its snapshot, but with all access for
+// their owner. Returns those above the snapshot's directory, which create_parents() creates.
+Result<std::vector<std::filesystem::path>> restore_parents(const std::filesystem::path& source,
+                                                           const std::filesystem::path& target);
+
 struct RestoreReport {
   uint64_t replaced_count = 0;                     // Entries other than directories, new ones included.
   std::vector<std::filesystem::path> extra_paths;  // In the target and not in the source.

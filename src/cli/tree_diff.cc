@@ -49,11 +49,18 @@ Status append_changes(const OpenDirectory& from, const OpenDirectory& to, const 
 }  // namespace
 
 Result<std::vector<TreeChange>> compare_trees(const std::filesystem::path& from, const std::filesystem::path& to,
-                                              const std::stop_token& stop_token) {
+                                              bool may_be_removed, const std::stop_token& stop_token) {
   const OpenDirectory old_directory = TRY(OpenDirectory::open(from));
-  const OpenDirectory new_directory = TRY(OpenDirectory::open(to));
+  const Result<OpenDirectory> new_directory = OpenDirectory::open(to);
   std::vector<TreeChange> changes;
-  TRY(append_changes(old_directory, new_directory, "", changes, stop_token));
+  if (may_be_removed && has_error_code(new_directory, ErrorCode::kNotFound)) {
+    changes.push_back({".", "removed"});
+    for (const std::string& name : TRY(old_directory.list_names())) changes.push_back({name, "removed"});
+  } else if (new_directory) {
+    TRY(append_changes(old_directory, *new_directory, "", changes, stop_token));
+  } else {
+    return std::unexpected(new_directory.error());
+  }
   std::ranges::sort(changes, {}, &TreeChange::path);
   return changes;
 }

@@ -14,7 +14,8 @@ struct TreeChange {
 };
 
 // Lists what changed from one directory tree on sparsefs to another. A directory that only one has is one change.
+// With `may_be_removed`, a missing `to` is no error, and lists "." and the entries of `from` as removed.
 Result<std::vector<TreeChange>> compare_trees(const std::filesystem::path& from, const std::filesystem::path& to,
-                                              const std::stop_token& stop_token);
+                                              bool may_be_removed, const std::stop_token& stop_token);
 
 }  // namespace sparsefs::cli

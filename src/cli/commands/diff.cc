@@ -65,7 +65,7 @@ class DiffCommand : public Command {
     if (!to_.empty()) to = TRY(directory.resolve_snapshot_argument(to_));
     nlohmann::json changes = nlohmann::json::array();
     TableRows rows;
-    for (const TreeChange& change : TRY(compare_trees(from, to, stop_token))) {
+    for (const TreeChange& change : TRY(compare_trees(from, to, /*may_be_removed=*/to_.empty(), stop_token))) {
       changes.push_back({{"path", change.path.string()}, {"change", change.kind}});
       rows.push_back({std::string(change.kind), change.path.string()});
     }

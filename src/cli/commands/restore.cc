@@ -101,6 +101,11 @@ class RestoreCommand : public Command {
     std::error_code error;
     const bool restores_file = !restores_symlink && is_regular_file(source, error);
     TRY(check_followed_symlinks(remove_trailing_slash(path_), source, !restores_symlink && !restores_file));
+    const auto report_parents = [&](const std::vector<std::filesystem::path>& parents) {
+      for (const std::filesystem::path& parent : parents)
+        lines.push_back({std::format("created {} with mode 0700, since the snapshot lacks its mode", parent.string())});
+    };
+    if (restores_symlink || restores_file) report_parents(TRY(restore_parents(source, path_.lexically_normal())));
     if (restores_symlink) {
       TRY(restore_symlink(source, path_, deletes_extra_entries_));
       summary += ": only the symlink, and not what it points to";
@@ -108,9 +113,7 @@ class RestoreCommand : public Command {
       TRY(restore_file(source, path_, stop_token));
     } else if (directory.is_removed()) {
       const std::filesystem::path target = (path_ / "").lexically_normal().parent_path();
-      for (const std::filesystem::path& parent : TRY(create_parents(source, target))) {
-        lines.push_back({std::format("created {} with mode 0700, since the snapshot lacks its mode", parent.string())});
-      }
+      report_parents(TRY(create_parents(source, target)));
       TRY(clone_tree(source, target, stop_token));
       if (!lines.empty()) TRY(copy_effective_policy(source, target));
     } else {
