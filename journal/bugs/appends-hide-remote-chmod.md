@@ -22,6 +22,9 @@ the helper send a SETATTR, whose reply the kernel always applies. If that takes 
 `stat`, which it must not refuse. There `access` can be wrong, and an open can be refused. From reading, so can a permitted call if the helper fails, and a mode that
 is widened and then restored while one writer stays open can go unnoticed.
 
+That is a limit of the kernel: `access` is decided in the kernel, from a reply that it ignores if a write has overtaken it, and the GETATTR does not name its system call. An open that the present mode
+refuses is still refused by the mount. Remedy: mount as root.
+
 **Tests.** `test_appends_do_not_hide_the_chmod_of_another_host`, `test_appends_do_not_hide_a_permission_that_another_host_grants`, and
 `test_access_that_the_mount_cannot_see_follows_a_remote_chmod_beside_appends`, an expected failure, as is
 `test_open_that_the_mount_cannot_see_gets_a_permission_that_another_host_grants_beside_appends`.

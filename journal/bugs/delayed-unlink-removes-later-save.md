@@ -25,6 +25,10 @@ a condition for each file of its tree, and etcd bounds those of a transaction.
   transaction has at most 127 conditions. Dropping them for a larger tree would leave the fault in a checkpoint with many shards.
 - One range condition on all inodes. A commit to an unrelated file after each read of the rename starved it until it gave `EIO`.
 
+**Why that is a limit.** Once the request has left, its host cannot recall it, and etcd has no condition on time. The rename can be stopped only by a later write to a key that it compares. The cut-off host can make no
+write, and the other host's commit knows no directory above its file. A key with a lease would be such a write, but etcd restarts each lease at an election, so the host could never know when to return its
+`EIO`. So that error means "may apply", as on a soft NFS mount. No byte is lost: every save is in the renamed directory. Remedy: after such an error, save under a new directory.
+
 **Cost.** An unlink or rename that races with a commit is repeated. If its host dies after writing a waiter, the file's next
 commit waits 2 s.
 

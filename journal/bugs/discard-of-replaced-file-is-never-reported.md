@@ -21,6 +21,10 @@ on another host and saved by a rename would get one `EIO` on the recovered host.
 Nor is it if the replacement has been changed since. An exact time would need a write to the log for each `write`, and a later one would fail the restarted job.
 If the other host's clock is behind, a replacement within that difference after the change gives one needless `EIO`.
 
+**Why that is a limit.** Promise 5 allows a crash to lose unsynced writes, the file is at a complete revision, and each call on the writer's own descriptor fails. What is missing is an error for another process. A
+store sends no request before its writeback, so the log is equal whether the last store preceded the replacement or followed it. In the first case the replacement may be a restarted job's save, which must
+get no error. Remedy: check the writer's own `fsync` or `close`.
+
 **Tests.** `test_discard_of_a_file_that_another_host_had_replaced_is_reported`, `test_discard_is_not_reported_for_a_later_replacement`,
 `test_crash_is_not_reported_for_an_unrelated_replacement` and `test_crash_beside_a_file_that_another_host_had_replaced_is_reported`, whose last case is an expected failure.
 So are `test_crash_is_reported_for_a_replacement_that_has_changed_since` and `test_crash_is_reported_for_stores_that_followed_a_replacement`.

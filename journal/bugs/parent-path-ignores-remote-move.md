@@ -25,6 +25,9 @@ request, so it is outdated until a relative path is used. If the mount cannot re
 Closing the 1 s was considered and not built. The kernel would have to cache no attributes of any directory, which doubles
 the requests of each path, and every relative path and every path in a bind mount would need one more read from etcd.
 
+That is a limit. While the kernel has the attributes it sends no request, and the GETATTR that it sends without them is equal for `..` and for any other name. Promise 3 allows another host's
+change 10 s to become visible. Remedy: absolute paths.
+
 **Cost.** Once for each moved directory that is in use, the mount reads the entries of each ancestor.
 
 **Tests.** `test_parent_path_follows_a_remote_move`, `test_parent_path_follows_a_move_back`,

@@ -18,7 +18,8 @@ the last mode that the host had seen. That open now checks the stored permission
 **Rejected.** Dropping the history when the owners differ, which loses revisions that a rename promises to keep.
 
 **Limit.** A rename before format version 4 has stored nothing, so its revisions have the permissions of the file that
-replaced them. To drop them, copy the file, remove it, and rename the copy.
+replaced them. The replaced inode's attributes were deleted with it, so a cluster in which that file was private and one in which it was public
+hold equal keys. Hiding such revisions from all but the present owner would refuse today's readers, and that owner may be another user. To drop them, copy the file, remove it, and rename the copy.
 
 **Cost.** `restore` lists the history once more. A later `chmod` or `chown` does not open up replaced revisions.
 

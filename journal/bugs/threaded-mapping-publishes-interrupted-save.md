@@ -26,6 +26,10 @@ one that catches the exception, if the rule applied only after the opener's end.
 **Open.** A worker that has not yet touched its mapping equals an idle one, and so does one whose pages were all dropped. A rename or a writable open then makes a
 draft, the rename gives `EIO`, and the worker gets `SIGBUS`. The rule stays, because the older fault was silent. A worker that has only read the mapping counts as a user, so a rename beside it publishes.
 
+**Why that is a limit.** `fork` and a store to a cached page send no request. A parent that closes its half edit after an exception, beside an idle child, and one that hands a finished
+part to a child that has yet to store, have sent the same requests when the rename arrives. Their page tables are equal too until the child's first access, and a read looks like a
+store to a page that is mapped. One of the two must get the wrong result. Remedy: `msync` or `fsync` before the parent's close, or `sparsefs edit`.
+
 **Tests.** `test_rename_does_not_publish_the_unsynced_stores_of_a_second_thread`, `test_call_keeps_the_stores_of_an_inheritor_that_uses_its_mapping`,
 `test_unused_mapping_of_an_inheritor_does_not_publish_an_interrupted_save` and `test_job_with_an_idle_child_does_not_sync_its_own_interrupted_edit`.
 Expected failures: `test_mapping_that_an_inheritor_has_only_read_does_not_publish_an_interrupted_save`,
