@@ -24,3 +24,6 @@ gave a close the 5 s of `fsync`. The lasting case then passed, and in the brief 
 
 **Test.** `test_access_denied_fails_fsync_long_before_the_timeout`. `test_close_outlasts_only_a_brief_denial` has both cases of a close, and the
 lasting one is an expected failure.
+
+**A denied draft.** With `commit=fsync`, an `fsync` or a rename of a closed file waited for its draft until the timeout. It now gives up after the same 5 s, and the
+draft goes on (`test_denied_draft_fails_its_publication_long_before_the_timeout`).

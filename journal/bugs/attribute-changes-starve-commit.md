@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone.
 
-**Cost.** A set-ID bit that is set during the commit survives it again.
+**Cost.** A set-ID bit that is set during the commit is cleared only after it.
 
 **Test.** `test_attribute_changes_of_another_host_do_not_repeat_a_commit`.

@@ -8,7 +8,6 @@
 
 **Fix.** The flush keeps them if its caller could have set them: root, the owner, or a process with `CAP_FOWNER` or `CAP_CHOWN`.
 
-**Open.** The flush still clears a bit that another process set after the last write, if neither the opener nor the caller has those rights
-(`test_set_id_bit_that_follows_the_last_write_survives_the_close`). From reading: if the caller has them, it keeps a bit that another host set before the write and that the write did not see.
+**Limit.** From reading: if the caller has those rights, the flush keeps a bit that another host set before the write and that the write did not see.
 
 **Test.** `test_copy_by_a_user_with_capabilities_keeps_the_set_id_bit`.

@@ -52,8 +52,10 @@ A rename on another host still succeeded. A close that fails with `EIO` or `ENOS
 rename and link reads those keys, which costs one read of etcd: `test_rename_on_another_host_reports_a_discard`,
 `test_other_host_does_not_publish_a_new_file_whose_close_failed`.
 
-A host that has lost etcd cannot store it. A key from before the first write would cost each save a transaction, and would not tell a failed
-save from one that is still open. That has the expected failure `test_rename_on_another_host_reports_a_discard_in_an_outage_of_etcd`.
+A host that has lost etcd cannot store it. `MissingKeyWriter` now stores it once etcd is back, unless the discard has been reported by then
+(`test_rename_on_another_host_reports_a_discard_in_an_outage_of_etcd`). A rename on another host before that succeeds, and that is a limit. Etcd holds the same keys whether the silent host has discarded
+writes or only has the file open. A key from before the first write would cost each save a transaction, and would not tell a failed save from one that is still open, whose rename
+must work. Promise 5 allows the loss, and the renamed file is a complete revision. Remedy: check `fsync` on the writer's host first.
 
 At first a death and a failed background commit stored no key: the launcher sees a death, and a job that restarts on another host should be able to rotate its
 checkpoint. But that rotation also succeeded when a supervisor published the interrupted save. Every discard now stores the key

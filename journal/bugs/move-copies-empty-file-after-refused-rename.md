@@ -23,11 +23,12 @@ A source that had bytes was still copied with those. To refuse that open too wou
 failed rotation. So the copy's second open fails: that of the rename's target, or of the same name in another directory, for writing, while the
 thread has the refused revision open.
 
+If the target is a symlink, the copy opens another name, and it overwrote that file with the old bytes. The lookup of the symlink now fails under the same
+conditions, which needs no resolution of its path, and also covers a symlink to another filesystem: `test_move_over_a_symlink_does_not_copy_old_bytes`.
+
 ## What remains
 
-A handover between those calls forgets the refusal, and the mount does not see a copy to another filesystem. If the target is a symlink, the copy
-opens another name, and overwrites that file with the old bytes. A model that tested the fix found that:
-`test_move_over_a_symlink_does_not_copy_old_bytes`, an expected failure.
+A handover between those calls forgets the refusal, and the mount does not see a copy to another filesystem.
 
 ## Test
 

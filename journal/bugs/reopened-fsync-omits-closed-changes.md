@@ -38,6 +38,10 @@ A job that answers a signal by closing its half edit and exiting with 0 now cost
 The status of an ended closer is unknown before Linux 6.15, if `/proc` hides it, and after a restart or handover of the mount. The second command then
 counts as a restart. The opposite default would fail every job that is restarted after Ctrl-C or an exception.
 
+That is a limit. The two commands and the restarted job send equal requests, and FLUSH precedes the exit status of a process that closes its file first. Without that
+status, nothing tells them apart. It no longer concerns a new file that is truncated or appended to, whose close [publishes it](../first-saves.md). Remedy: sync in each command, or run both
+under `sparsefs edit`.
+
 ## Test
 
 `test_fsync_of_a_reopened_file_reports_the_changes_that_were_closed`, `test_fsync_of_a_command_reports_the_edit_of_its_running_shell`, and

@@ -21,7 +21,7 @@ opened the file without `O_CLOEXEC`, as in 0.3.0.
 
 **Open.** A log without `O_APPEND` is still revoked by a rename or a writable open. Its calls are
 those of `test_idle_inheritor_does_not_publish_an_interrupted_save`, so no rule can serve both. The rule stays, because this fault gives an
-error and a draft, and the older one silently published half a save.
+error and a draft, and the older one silently published half a save. [Publishing first saves](../first-saves.md) does not change that: these tests truncate a synced log. Remedy: append, or `fsync` before the close.
 
 **Tests.** `test_open_or_directory_rename_keeps_the_log_of_a_worker`, `test_idle_forked_child_does_not_publish_an_interrupted_append`,
 `test_helper_that_outlives_an_interrupted_redirection_does_not_publish_it` and `test_helper_that_outlives_a_redirection_does_not_publish_an_empty_file`.

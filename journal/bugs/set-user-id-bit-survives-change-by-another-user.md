@@ -13,11 +13,12 @@ A flush by a writer who is neither root nor the owner first reads the stored mod
 read of etcd. It also clears a bit that was set between the write and the flush, unless
 [the flushing process has the owner's rights](capable-copy-loses-set-id-bit.md).
 
-**Limit.** That read is not part of the commit, and is skipped if etcd does not answer within a second (`test_commit_clears_a_set_id_bit_that_is_set_while_it_runs` and
-`test_write_clears_a_set_id_bit_that_another_host_has_set_while_etcd_is_slow`, which are expected failures).
+**Second fix.** That read was skipped if etcd did not answer within a second, and missed a bit that was set during the commit. The flush now reads the mode again after its commit,
+and clears the bits before it returns (`test_commit_clears_a_set_id_bit_that_is_set_while_it_runs`, `test_write_clears_a_set_id_bit_that_another_host_has_set_while_etcd_is_slow`).
+It keeps a mode that was set on its own host, because any later write there has cleared the bits itself (`test_set_id_bit_that_follows_the_last_write_survives_the_close`).
+Another host sets the bit on the old contents, so that one is cleared even if it follows the last write.
 
-The flush clears the bit, and not the write, so it also clears one that was set after the last write
-(`test_set_id_bit_that_follows_the_last_write_survives_the_close`, an expected failure).
+**Limit.** A bit that is set during the commit is visible on the new contents for two requests, and stays if the host crashes then. A commit in the background clears none that another host has set.
 
 **Failed attempt.** Each attempt of such a commit read the mode, was conditional on the revision of the attributes, and cleared the bits in its
 own transaction. [Another host's attribute changes then starved the commit](attribute-changes-starve-commit.md), which is worse, so it was undone.

@@ -21,9 +21,11 @@ worker that stores to a cached page is no known writer. A model that tested it s
 
 **Cost.** With `commit=fsync`, an unsynced close lasts as long as a running commit of its file. In an outage of etcd, a failed close or a background commit ends up to 20 s later.
 
-**Open.** The writeback of a closed mapping still stores no key if etcd stalls for over 1 s. A retry in the background was not tried; it would let `munmap` return before the key exists.
-A host that has lost etcd for over 20 s stores no key, and no other host can learn of its writes meanwhile. A key from before the first write would
-not tell them from a save that is still open. The key of later stores is also absent for one request after the commit.
+**Later fixes.** A key that is missing at the discard is stored in the background once etcd takes it. A tree restore no longer relies on the key of a background commit: it commits the head of
+an unchanged file again if another host has that file open, so the base of such a commit is outdated. That adds a revision, also if the other host only reads. Equal contents had counted as the base under
+`conflict=refuse`, which a background commit no longer accepts from a synced head.
 
-**Tests.** `tests/integration/semantics/test_unsynced_keys.py`. `test_late_stores_get_their_key_after_a_stall_of_etcd`, `test_late_stores_get_their_key_after_an_outage_of_etcd` and
-`test_tree_restore_survives_a_background_commit_that_has_no_key` are expected failures.
+**Limit.** Between a `munmap` whose writeback met a stall of over 1 s and the end of that stall, a rename on another host misses the stores. The mount can only delay the writeback, and the kernel lets no signal end the wait for one, so a longer delay keeps a
+killed process alive, as the failed attempt showed. `munmap` returns no error either. Remedy: `msync`. The key of later stores is also absent for one request after a commit.
+
+**Tests.** `tests/integration/semantics/test_unsynced_keys.py`. `test_late_stores_get_their_key_after_a_stall_of_etcd` and `test_late_stores_get_their_key_after_an_outage_of_etcd` are expected failures.

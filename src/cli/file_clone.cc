@@ -34,6 +34,9 @@ Result<FileVersion> read_version(const File& file) {
 // Returns false once `source` has changed. Skips holes, so the time follows the data and not the size.
 Result<bool> copy_unless_changed(const File& source, const File& target, const std::stop_token& stop_token) {
   const FileVersion version = TRY(read_version(source));
+  // Only a read tells an unpublished first save from an empty file.
+  if (char byte = 0; version.size == 0 && pread(source.descriptor(), &byte, 1, 0) < 0)
+    return make_system_error("pread");
   for (off_t offset = 0; (offset = lseek(source.descriptor(), offset, SEEK_DATA)) >= 0;) {
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
     off_t target_offset = offset;

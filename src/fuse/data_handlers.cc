@@ -16,8 +16,8 @@ Status handle_read(Server& server, fuse_req_t request, fuse_ino_t, size_t size, 
   const ByteRange range{static_cast<uint64_t>(offset), size};
   std::optional<KernelNotifier::BackgroundRequest> background_request;
   if (decode_io_path(*info) == vfs::IoPath::kPageCache) background_request.emplace(server.notifier);
-  const Buffer bytes = TRY(server.filesystem.get_data_path().read_range(get_handle(info), range, decode_io_path(*info),
-                                                                        get_caller(request, info)));
+  const Buffer bytes =
+      TRY(server.filesystem.read_range(get_handle(info), range, decode_io_path(*info), get_caller(request, info)));
   fuse_reply_buf(request, reinterpret_cast<const char*>(bytes.data()), bytes.size());
   return {};
 }

@@ -22,6 +22,10 @@ class DiscardedChanges {
                                     DraftTimeout timeout = DraftTimeout::kFixed) {
     return pipeline_->save_draft(context, fallback, timeout);
   }
+  // See WriteState::check_upload_access(). May be called during save_draft().
+  Status check_upload_access(SteadyClock::time_point start) const {
+    return pipeline_->get_state().access([&](const WriteState& state) { return state.check_upload_access(start); });
+  }
 
  private:
   const std::shared_ptr<WritePipeline> pipeline_;

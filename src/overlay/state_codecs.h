@@ -44,6 +44,8 @@ inline void StateCodec<overlay::LayerStack>::transfer(StateArchive& archive, ove
   TRANSFER_MEMBER(last_truncation_to_zero_);
   TRANSFER_MEMBER(pending_commit_);
   TRANSFER_MEMBER(is_unlinked_);
+  TRANSFER_MEMBER(folded_ranges_);
+  TRANSFER_MEMBER(are_folded_ranges_known_);
 }
 
 // Not carried: composed_tree_ only saves a put.

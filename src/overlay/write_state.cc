@@ -24,6 +24,13 @@ CommittedBase WriteState::get_committed_base() const {
           moved_append_pin};
 }
 
+Status WriteState::check_upload_access(SteadyClock::time_point start) const {
+  constexpr Duration kDeniedUploadTimeout = std::chrono::seconds(5);
+  const bool is_denied = last_background_error && last_background_error->code == ErrorCode::kPermissionDenied &&
+                         last_upload_error_time > std::max(start, last_progress_time) + kDeniedUploadTimeout;
+  return is_denied ? Status(std::unexpected(*last_background_error)) : Status();
+}
+
 void WriteState::record_progress() {
   last_progress_time = SteadyClock::now();
   last_background_error.reset();

@@ -25,6 +25,13 @@ struct CommittedBase {
   std::shared_ptr<metadata::BasePin> moved_append_pin;
 };
 
+// The last draft of changes that are still uncommitted. The next draft or commit that includes them deletes it.
+struct SavedDraft {
+  ChangeNumber last_change = 0;
+  etcd::Sequence sequence = 0;
+  std::string history_key;
+};
+
 // What the writers, uploaders and flushers of one file share.
 struct WriteState {
   static WriteState create(const OverlayOptions& options, const CommittedBase& base);
@@ -37,6 +44,10 @@ struct WriteState {
   bool needs_background_fold(const RangeLimits& limits) const {
     return !permanent_error && !is_fold_scheduled && (discarded_commit || layers.needs_fold(limits));
   }
+  // Whether each change up to `cut` is committed, or is in `draft`.
+  bool is_saved(ChangeNumber cut) const { return layers.is_committed(cut) || (draft && draft->last_change >= cut); }
+  // Fails once the store has denied the uploads for a few seconds of a wait that began at `start`.
+  Status check_upload_access(SteadyClock::time_point start) const;
   void record_progress();
   // When a wait that began at `start` last had a reason to go on.
   SteadyClock::time_point get_progress_time(SteadyClock::time_point start) const;
@@ -70,6 +81,7 @@ struct WriteState {
   SteadyClock::time_point last_step_time;
   // Uploads of a process of release 0.3.0, whose S3 prefix is unknown. No fold or commit starts before they are read.
   std::vector<format::ChunkRef> unverified_chunks;
+  std::optional<SavedDraft> draft;
 };
 
 // A WriteState with the file's mutex. The functions passed in run under that mutex, so they must not wait, submit a

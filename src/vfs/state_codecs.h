@@ -220,6 +220,7 @@ template <>
 struct StateCodec<vfs::UnsyncedWriteMarker> {
   static void transfer(StateArchive& archive, vfs::UnsyncedWriteMarker& self) {
     TRANSFER_MEMBER(is_first_save_checked_);
+    TRANSFER_MEMBER(is_first_save_closed_);
   }
 };
 

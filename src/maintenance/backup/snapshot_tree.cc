@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "maintenance/backup/metadata_image.h"
+#include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 
@@ -19,6 +20,7 @@ Result<std::shared_ptr<const SnapshotTree>> SnapshotTree::load(store::ChunkStore
   tree->root_ = root;
   InodeId inode_id = 0;
   std::vector<etcd::KeyValue> inode_keys;
+  std::vector<metadata::UnsyncedWrite> unsynced_writes;
   const auto finish_inode = [&]() -> Status {
     if (inode_keys.empty()) return {};
     tree->inodes_[inode_id] = TRY(metadata::decode_inode(inode_id, std::exchange(inode_keys, {}), 0)).inode;
@@ -34,11 +36,20 @@ Result<std::shared_ptr<const SnapshotTree>> SnapshotTree::load(store::ChunkStore
       if (id != inode_id) TRY(finish_inode());
       inode_id = id;
       inode_keys.push_back({key.key, key.value});
+    } else if (const auto write = TRY(metadata::try_decode_unsynced_write({key.key, key.value}))) {
+      unsynced_writes.push_back(*write);
     }
     return {};
   };
   TRY(read_image(store, root.image.value(), add_key, contexts));
   TRY(finish_inode());
+  // As of the snapshot, such a file has no contents yet. It must not read as an empty one.
+  std::set<InodeId> omitted_ids;
+  for (const metadata::UnsyncedWrite& write : unsynced_writes) {
+    if (metadata::is_unpublished_first_save(write, TRY(tree->get_inode(write.inode_id)).head))
+      omitted_ids.insert(write.inode_id);
+  }
+  std::erase_if(tree->entries_, [&](const auto& entry) { return omitted_ids.contains(entry.second); });
   TRY(tree->count_links());
   return tree;
 }
@@ -50,6 +61,7 @@ Status SnapshotTree::count_links() {
       return make_error(ErrorCode::kCorrupt, "the image lacks inode {} or {}", id, name.parent);
     }
     ++inodes_[S_ISDIR(inodes_[id].mode) ? name.parent : id].link_count;
+    names_.emplace(id, &name);
   }
   return {};
 }
@@ -63,6 +75,11 @@ Result<Inode> SnapshotTree::get_inode(InodeId id) const {
 Result<Inode> SnapshotTree::lookup_entry(const metadata::EntryName& name) const {
   if (const auto entry = entries_.find(name); entry != entries_.end()) return get_inode(entry->second);
   return make_error(ErrorCode::kNotFound, "{} is not in the snapshot", metadata::quote_name(name.name));
+}
+
+std::optional<metadata::EntryName> SnapshotTree::find_name(InodeId id) const {
+  const auto name = names_.find(id);
+  return name == names_.end() ? std::nullopt : std::optional(*name->second);
 }
 
 std::vector<metadata::DirectoryEntry> SnapshotTree::list_directory(InodeId id, const std::string& after) const {

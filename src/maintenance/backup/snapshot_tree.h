@@ -23,6 +23,8 @@ class SnapshotTree {
   size_t get_entry_count() const { return entries_.size(); }
   Result<metadata::Inode> get_inode(metadata::InodeId id) const;
   Result<metadata::Inode> lookup_entry(const metadata::EntryName& name) const;
+  // Returns one name of inode `id`, or nothing for the top directory.
+  std::optional<metadata::EntryName> find_name(metadata::InodeId id) const;
   // As Namespace::list_directory().
   std::vector<metadata::DirectoryEntry> list_directory(metadata::InodeId id, const std::string& after) const;
   // Visits each regular file at or below `id`, with its path from there: "/a/b", or empty for `id` itself.
@@ -34,6 +36,7 @@ class SnapshotTree {
   metadata::ImageRoot root_;
   std::unordered_map<metadata::InodeId, metadata::Inode> inodes_;
   std::map<metadata::EntryName, metadata::InodeId> entries_;
+  std::unordered_map<metadata::InodeId, const metadata::EntryName*> names_;  // Keys of `entries_`.
 };
 
 }  // namespace sparsefs::maintenance

@@ -8,6 +8,7 @@
 #include "base/thread_pool.h"
 #include "etcd/compaction_retry.h"
 #include "metadata/edit/edit_names.h"
+#include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 
@@ -127,11 +128,16 @@ Status visit_inodes(etcd::KeyValueStore& etcd, const std::set<InodeId>& ids, etc
     std::vector<std::vector<std::vector<etcd::KeyValue>>> replies(batches.size());
     TRY(pool.run_parallel(batches.size(), kScanConcurrency, [&](size_t index) -> Status {
       etcd::Transaction read;
-      for (const InodeId id : batches[index]) read.add_get(make_inode_get(id, sequence));
+      for (const InodeId id : batches[index]) {
+        read.add_get(make_inode_get(id, sequence));
+        read.add_get(make_unsynced_write_get(id, sequence));
+      }
       replies[index] = TRY(etcd.execute(read, contexts.make_context())).results;
       return {};
     }));
     for (const etcd::KeyValue& key : replies | std::views::join | std::views::join) {
+      const std::optional<UnsyncedWrite> write = TRY(try_decode_unsynced_write(key));
+      if (write && write->cause != UnsyncedCause::kPolicy) continue;
       const std::string value = TRY(get_portable_value(key));
       TRY(visitor({key.key, value}));
     }

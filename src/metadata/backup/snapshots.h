@@ -34,7 +34,8 @@ Result<std::vector<LocatedSnapshot>> locate_snapshots(etcd::KeyValueStore& etcd,
                                                       InodeId base_id, const CallContext& context);
 
 // Visits the entry and inode keys of the tree of `id` as of `sequence`. The keys of one inode are visited once, and
-// consecutively. Each request has the whole timeout of `context`.
+// consecutively, followed by those of its writes that wait for an fsync. Each request has the whole timeout of
+// `context`.
 Status scan_tree_keys(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence sequence, const BackupKeyVisitor& visitor,
                       const CallContext& context);
 

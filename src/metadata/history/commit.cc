@@ -184,10 +184,12 @@ class Committer {
            etcd_.get_format_version() >= kMinGuardLockFormatVersion;
   }
   bool must_check_head() const { return is_guarded() || (!request_.is_draft && request_.replaces_only_rewrite); }
-  // Equal contents are no conflict for a policy, as when two hosts truncate one lock file.
+  // Equal contents are no conflict for a policy, as when two hosts truncate one lock file. A restore commits equal
+  // contents to stop a background commit.
   bool is_base(const Head& head) const {
-    return head.sequence == base_.head.sequence ||
-           (request_.conflict != ConflictPolicy::kReplace && head.revision == base_.head.revision);
+    if (head.sequence == base_.head.sequence) return true;
+    const bool may_undo_restore = request_.kind == CommitKind::kBackground && head.is_synced;
+    return request_.conflict != ConflictPolicy::kReplace && head.revision == base_.head.revision && !may_undo_restore;
   }
   std::string get_history_key() const { return keys::format_history_entry(target_.inode_id, request_.commit_id); }
 
@@ -382,8 +384,11 @@ class Committer {
     writes.emplace_back(make_mtime_put(id, request_.mtime, record.entry.time));
     writes.emplace_back(etcd::Put{keys::format_last_commit(pin_id), encode_commit(record)});
     writes.emplace_back(etcd::Put{keys::format_base_pin(pin_id), encode_base_pin({id, record.entry.head})});
-    add_unsynced_write_deletion(etcd_, id, writes);
-    if (!request_.published_draft_key.empty()) writes.emplace_back(etcd::Delete{request_.published_draft_key});
+    if (request_.is_unconfirmed) {
+      add_unconfirmed_head_writes(id, request_.fallback_name.parent, writes);
+    } else {
+      add_unsynced_write_deletion(etcd_, id, writes);
+    }
     if (id != base_.inode_id) {
       writes.emplace_back(etcd::Delete{keys::format_reader(base_.inode_id, pin_id)});
       writes.emplace_back(etcd::Put{keys::format_reader(id, pin_id), encode_host(environment_.host)});
@@ -432,6 +437,8 @@ class Committer {
     etcd::Transaction transaction{make_conditions(), {etcd::Put{get_history_key(), encode_commit(record)}}};
     std::ranges::copy(order_conditions, std::back_inserter(transaction.conditions));
     transaction.on_success.emplace_back(etcd::Put{keys::format_change(id)});
+    if (!request_.published_draft_key.empty())
+      transaction.on_success.emplace_back(etcd::Delete{request_.published_draft_key});
     std::optional<etcd::ResultHandle> location;
     if (location_condition) {
       transaction.conditions.push_back(*location_condition);

@@ -35,6 +35,11 @@ class PolicyPropagator {
     }
   }
 
+  Status update_entry(const EntryName& name) {
+    TRY(update_entries({name}));
+    return {};
+  }
+
  private:
   CallContext make_context() const {
     CallContext context = contexts_.make_context();
@@ -65,7 +70,7 @@ class PolicyPropagator {
       names.reserve(entries.size());
       for (const etcd::KeyValue& entry : entries) names.push_back({id, entry.key.substr(prefix.size())});
       // The other directories of a file are conditions too, which would not fit into the update of a page.
-      for (const EntryName& name : TRY(update_entries(names))) TRY(update_entries({name}));
+      for (const EntryName& name : TRY(update_entries(names))) TRY(update_entry(name));
       if (names.size() < kPageSize) return {};
       after = names.back().name;
     }
@@ -133,6 +138,10 @@ bool inherit_policy(NamespaceTransaction& transaction, Inode& inode, const Polic
   if (S_ISREG(inode.mode)) inode.extended_attributes.erase(kWorkingCopyAttribute);  // It has left its edit.
   if (S_ISDIR(inode.mode)) transaction.add_write(etcd::Put{keys::format_policy_update(inode.id)});
   return true;
+}
+
+Status update_entry_policy(etcd::KeyValueStore& etcd, const EntryName& name, const CallContext& context) {
+  return PolicyPropagator(etcd, context, context.deadline).update_entry(name);
 }
 
 Status propagate_policies(etcd::KeyValueStore& etcd, const CallContext& context, Deadline deadline) {

@@ -15,6 +15,8 @@ Policy compute_inherited_policy(const Inode& inode, const Policy& parent_policy)
 // Gives `inode` that policy, and returns true if it differs. The caller must then store the attributes.
 bool inherit_policy(NamespaceTransaction& transaction, Inode& inode, const Policy& parent_policy);
 
+// Applies inherit_policy() to the inode that has `name`, if any.
+Status update_entry_policy(etcd::KeyValueStore& etcd, const EntryName& name, const CallContext& context);
 // Passes every pending change down to the leaves. Safe to interrupt, and to run concurrently with itself. Each request
 // has the whole timeout of `context`, and none starts after `deadline`, which gives kUnavailable.
 Status propagate_policies(etcd::KeyValueStore& etcd, const CallContext& context, Deadline deadline = Deadline::max());

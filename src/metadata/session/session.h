@@ -72,7 +72,7 @@ struct CommitRequest {
   WriteAuthorization fallback_permissions;
   // If not empty, and `conflict` is not kReplace, the commit also fails with kStale if another inode has this name.
   EntryName guarded_name;
-  // If not empty, the history key of the draft that `revision` comes from. The commit deletes it.
+  // If not empty, the history key of a draft whose changes `revision` includes. The commit deletes it.
   std::string published_draft_key;
   etcd::Sequence restored_draft_sequence = 0;  // As in HistoryEntry.
   // The commit fails with kStale if replaces_guarded_update() holds, or while any host has a later write lock than one
@@ -83,6 +83,7 @@ struct CommitRequest {
   bool is_rewrite = false;                 // As in Head.
   // With ConflictPolicy::kReplace: the commit fails with kStale unless the head is the base, or has Head::is_rewrite.
   bool replaces_only_rewrite = false;
+  bool is_unconfirmed = false;  // The commit stores the key of UnsyncedCause::kUnconfirmedHead.
 };
 
 struct RevisionPinRequest {

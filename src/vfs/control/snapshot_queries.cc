@@ -5,6 +5,8 @@
 #include "etcd/etcd_gateway.h"
 #include "format/byte_codec.h"
 #include "maintenance/backup/snapshot_manager.h"
+#include "vfs/flush/first_save.h"
+#include "vfs/flush/subtree_filter.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -117,8 +119,11 @@ Result<json> SnapshotQueries::run_query(KernelInodeKind kind, const Inode& inode
     return snapshots;
   }
   if (options_.is_read_only) return make_error(ErrorCode::kReadOnly, "the mount is read-only");
-  if (action == "create")
+  if (action == "create") {
+    SubtreeFilter filter(services_.directory_tree, inode.id);
+    TRY(wait_for_publications([&] { return filter.list_unsynced_writes(contexts.make_context()); }, context));
     return describe_snapshot({TRY(manager.create_snapshot(inode.id, name, caller.uid, contexts))});
+  }
   if (action != "delete") return make_error(ErrorCode::kInvalidArgument, "unknown action");
   TRY(manager.delete_snapshot(inode, path, name, caller.uid, context));
   return json::object();

@@ -2,6 +2,7 @@
 
 #include "maintenance/backup/snapshot_manager.h"
 #include "vfs/inode/inode_description.h"
+#include "vfs/names/permission_checker.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -18,6 +19,8 @@ SnapshotView::SnapshotView(const Environment& environment)
     : options_(environment.options),
       contexts_(environment.contexts),
       session_(environment.services.session),
+      directory_tree_(environment.services.directory_tree),
+      processes_(environment.services.processes),
       manager_(std::make_unique<maintenance::SnapshotManager>(environment.services.directory_tree.get_etcd(), session_,
                                                               environment.services.store)) {}
 
@@ -32,6 +35,7 @@ Result<Inode> SnapshotView::lookup_entry(KernelInodeKind kind, const Inode& dire
   const ContextFactory contexts = make_contexts(caller.stop_token);
   if (kind == KernelInodeKind::kSnapshotEntry) {
     const auto tree = TRY(manager_->load_tree_by_id(directory.head.sequence, contexts));
+    TRY(check_present_access(directory, S_IXOTH, caller));
     return make_entry_inode(TRY(tree->lookup_entry({directory.id, name})), directory.head.sequence);
   }
   const auto get_top_directory = [&](const metadata::ImageRoot& root) -> Result<Inode> {
@@ -62,6 +66,7 @@ Result<std::vector<metadata::DirectoryEntry>> SnapshotView::list_directory(Kerne
     // glibc takes ENOENT for the end of the directory, which would then seem empty.
     if (has_error_code(tree, ErrorCode::kNotFound)) return make_error(ErrorCode::kStale, "{}", tree.error().message);
     if (!tree) return std::unexpected(tree.error());
+    if (after.empty()) TRY(check_present_access(directory, S_IROTH, caller));
     page = (*tree)->list_directory(directory.id, after);
     for (auto& entry : page) entry.inode.id = make_snapshot_inode_number(entry.inode.id, snapshot_id);
     return page;
@@ -80,6 +85,23 @@ Result<std::vector<metadata::DirectoryEntry>> SnapshotView::list_directory(Kerne
     if (name > after) page.push_back({name, {.id = inode_number, .mode = S_IFDIR}});
   }
   return page;
+}
+
+Status SnapshotView::check_present_access(const Inode& inode, uint32_t access_bits, const Caller& caller) {
+  if (caller.uid == 0 || caller.uid == inode.uid) return {};
+  const ContextFactory contexts = make_contexts(caller.stop_token);
+  Result<Inode> present = directory_tree_.get_inode(inode.id, contexts.make_context());
+  if (has_error_code(present, ErrorCode::kNotFound)) {
+    const auto name = TRY(manager_->load_tree_by_id(inode.head.sequence, contexts))->find_name(inode.id);
+    if (name) present = directory_tree_.lookup(*name, contexts.make_context());
+  }
+  if (has_error_code(present, ErrorCode::kNotFound) || (TRY(present).mode & S_IFMT) != (inode.mode & S_IFMT)) return {};
+  const metadata::Permissions permissions = present->get_permissions();
+  if (permissions == inode.get_permissions() ||
+      PermissionChecker(processes_, caller).has_access(permissions, access_bits))
+    return {};
+  return make_error(ErrorCode::kPermissionDenied, "the present mode of inode {} refuses uid {}", present->id,
+                    caller.uid);
 }
 
 Result<metadata::PinnedInode> SnapshotView::pin_file(const Inode& inode, const CallContext& context) {

@@ -23,6 +23,9 @@ class SnapshotView {
   // As Namespace::list_directory(), but each inode has only its type, and its st_ino as `id`.
   Result<std::vector<metadata::DirectoryEntry>> list_directory(KernelInodeKind kind, const Inode& directory,
                                                                const std::string& after, const Caller& caller);
+  // The kernel checks the permissions that the entry `inode` has in its snapshot. This fails with kPermissionDenied if
+  // the file, or the one that has replaced it, has others now that refuse `access_bits`. Its owner at that time passes.
+  Status check_present_access(const Inode& inode, uint32_t access_bits, const Caller& caller);
   // Fails with kNotFound if the snapshot of the regular file `inode` has been deleted.
   Result<metadata::PinnedInode> pin_file(const Inode& inode, const CallContext& context);
 
@@ -33,6 +36,8 @@ class SnapshotView {
   const Options& options_;
   const ContextFactory& contexts_;
   metadata::Session& session_;
+  metadata::Namespace& directory_tree_;
+  ProcessInspector& processes_;
   const std::unique_ptr<maintenance::SnapshotManager> manager_;
 };
 

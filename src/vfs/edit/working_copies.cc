@@ -6,6 +6,7 @@
 #include "metadata/history/history.h"
 #include "metadata/history/unsynced_writes.h"
 #include "vfs/control/snapshot_view.h"
+#include "vfs/flush/first_save.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -61,6 +62,16 @@ Status check_no_unpublished_save(const EditCall& call, const TreeState& tree) {
 
 Result<TreeState> read_live_tree(const EditCall& call, InodeId id) {
   TreeState tree = TRY(metadata::read_tree_state(call.etcd, id, call.make_context()));
+  // The publication of a first save follows the reply to its close.
+  std::set<InodeId> ids;
+  for (const TreeEntry& entry : tree.entries) {
+    if (may_have_first_save(entry.inode)) ids.insert(entry.inode.id);
+  }
+  if (!ids.empty()) {
+    TRY(wait_for_publications([&] { return metadata::list_unsynced_writes(call.etcd, ids, call.make_context()); },
+                              call.make_context()));
+    tree = TRY(metadata::read_tree_state(call.etcd, id, call.make_context()));
+  }
   TRY(call.check_source(tree));
   TRY(check_no_unpublished_save(call, tree));
   return tree;

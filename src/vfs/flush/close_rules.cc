@@ -32,7 +32,10 @@ ReleaseAction choose_release_action(const ReleaseFacts& facts) {
     return ReleaseAction::kRecordDeath;
   }
   const bool needs_fsync = facts.commit_policy == metadata::CommitPolicy::kFsync;
-  if (needs_fsync && facts.is_last_handle && facts.is_dirty) return ReleaseAction::kRecordUnsyncedClose;
+  if (needs_fsync && facts.is_last_handle && facts.is_dirty) {
+    return facts.is_publication_due && !facts.has_failure ? ReleaseAction::kCommit
+                                                          : ReleaseAction::kRecordUnsyncedClose;
+  }
   if (facts.has_failure) return ReleaseAction::kResolveFailure;
   if (facts.is_last_handle && facts.is_dirty) return ReleaseAction::kCommit;
   return owns_changes && !needs_fsync ? ReleaseAction::kCommitIfNoWriteRuns : ReleaseAction::kIgnore;

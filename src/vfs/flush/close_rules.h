@@ -52,6 +52,7 @@ struct ReleaseFacts {
   // The kernel fails one close after a failed writeback by itself, and sends no FLUSH for it.
   bool may_have_missed_close = false;
   metadata::CommitPolicy commit_policy = metadata::CommitPolicy::kClose;
+  bool is_publication_due = false;  // See UnsyncedWriteMarker.
 };
 
 enum class ReleaseAction {

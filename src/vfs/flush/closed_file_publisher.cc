@@ -32,25 +32,53 @@ std::unexpected<Error> make_unsynced_error(const UnsyncedWrite& write) {
 }  // namespace
 
 ClosedFilePublisher::ClosedFilePublisher(const Environment& environment, InodeTable& inodes, FileCommitter& committer,
-                                         CommitRouter& commits, FileLocks& file_locks)
+                                         CommitRouter& commits, FileLocks& file_locks, CopyFallbackGuard& copy_guard)
     : environment_(environment),
       services_(environment.services),
       etcd_(services_.directory_tree.get_etcd()),
       inodes_(inodes),
       committer_(committer),
       commits_(commits),
-      file_locks_(file_locks) {}
+      file_locks_(file_locks),
+      copy_guard_(copy_guard) {}
 
 Status ClosedFilePublisher::settle_open_file(KernelInode& node, FirstSaveAction action, const Caller& caller) {
   const Inode inode = inodes_.get_inode(node);
-  TRY(record_result(inode, CommitKind::kClose, caller, committer_.settle_published_file(node, action, caller)));
+  do {
+    TRY(record_result(inode, CommitKind::kClose, caller, committer_.settle_published_file(node, action, caller)));
+  } while (TRY(wait_for_first_save(node, caller)));
   const auto file = inodes_.get_file(node);
   const overlay::FileState state = file ? file->get_state() : overlay::FileState();
   if (inode.policy.commit != CommitPolicy::kFsync || !state.is_dirty || state.size > 0 || state.committed_size > 0)
     return {};
   // The truncation of an empty file has deleted the earlier keys, and its commit would delete those of later saves.
-  const auto writes = TRY(convert_io_result(metadata::list_unsynced_writes(etcd_, {inode.id}, make_context(caller))));
-  return check_unsynced_writes(writes, CommitKind::kClose, caller);
+  const auto list_writes = [&] { return metadata::list_unsynced_writes(etcd_, {inode.id}, make_context(caller)); };
+  TRY(check_unsynced_writes(TRY(confirm_files(list_writes, caller)), CommitKind::kClose, caller));
+  const Result<Inode> current = services_.directory_tree.get_inode(inode.id, make_context(caller));
+  if (has_error_code(current, ErrorCode::kNotFound)) return {};
+  const metadata::Head head = TRY(convert_io_result(current)).head;
+  if (head.revision.size == 0 || head.is_synced) return {};
+  return record_result(
+      inode, CommitKind::kClose, caller,
+      make_error(ErrorCode::kIo, "another host has saved inode {}, which this host has open and empty", inode.id));
+}
+
+Result<bool> ClosedFilePublisher::wait_for_first_save(KernelInode& node, const Caller& caller) {
+  const CallContext context = make_context(caller);
+  bool has_waited = false;
+  for (; committer_.is_publishing_first_save(node); std::this_thread::sleep_for(kOpenPollInterval)) {
+    TRY(convert_io_result(metadata::check_context(context, "waiting for the commit of a closed file")));
+    has_waited = true;
+  }
+  return has_waited;
+}
+
+Result<std::vector<UnsyncedWrite>> ClosedFilePublisher::confirm_files(const UnsyncedWriteLister& list_writes,
+                                                                      const Caller& caller) {
+  std::vector<UnsyncedWrite> writes = TRY(convert_io_result(wait_for_publications(list_writes, make_context(caller))));
+  TRY(convert_io_result(metadata::confirm_heads(etcd_, writes, make_context(caller))));
+  std::erase_if(writes, [](const UnsyncedWrite& write) { return write.cause == UnsyncedCause::kUnconfirmedHead; });
+  return writes;
 }
 
 Status ClosedFilePublisher::publish_file(const Inode& inode, CommitKind kind, const Caller& caller) {
@@ -65,8 +93,8 @@ Status ClosedFilePublisher::publish_file(const Inode& inode, CommitKind kind, co
   // With another policy, an fsync that has nothing to commit must not depend on etcd.
   const bool ignores_other_hosts = kind == CommitKind::kSync && inode.policy.commit != CommitPolicy::kFsync;
   if (ignores_other_hosts || has_local_changes(inode.id)) return {};
-  const auto writes = TRY(convert_io_result(metadata::list_unsynced_writes(etcd_, {inode.id}, make_context(caller))));
-  return check_unsynced_writes(writes, kind, caller);
+  const auto list_writes = [&] { return metadata::list_unsynced_writes(etcd_, {inode.id}, make_context(caller)); };
+  return check_unsynced_writes(TRY(confirm_files(list_writes, caller)), kind, caller);
 }
 
 Status ClosedFilePublisher::publish_directory(InodeId directory_id, const Caller& caller) {
@@ -90,7 +118,8 @@ Status ClosedFilePublisher::publish_directory(InodeId directory_id, const Caller
     Status file_status = settle_discard(TRY(inode), CommitKind::kClose, caller);
     if (!file_status) status = record_result(*inode, CommitKind::kClose, caller, std::move(file_status));
   }
-  std::vector<UnsyncedWrite> writes = TRY(convert_io_result(filter.list_unsynced_writes(make_context(caller))));
+  std::vector<UnsyncedWrite> writes =
+      TRY(confirm_files([&] { return filter.list_unsynced_writes(make_context(caller)); }, caller));
   std::erase_if(writes, [&](const UnsyncedWrite& write) { return has_local_changes(write.inode_id); });
   TRY(check_unsynced_writes(writes, CommitKind::kClose, caller));
   return status;
@@ -144,13 +173,7 @@ Result<bool> ClosedFilePublisher::is_only_save(const Inode& inode, const Discard
   const auto writes = TRY(convert_io_result(metadata::list_unsynced_writes(etcd_, {inode.id}, make_context(caller))));
   const auto own_write = std::ranges::find(writes, get_mount_name(services_), &UnsyncedWrite::host_name);
   if (own_write == writes.end()) return writes.empty() && !entry.has_unsynced_key;
-  for (const UnsyncedWrite& write : writes) {
-    // The writes of a later writer that is killed, or still running, are not yet part of the file. A metadata restore
-    // makes the sequences equal.
-    const bool is_part_of_file =
-        &write != &*own_write && (write.creation_sequence <= own_write->creation_sequence || write.is_closed);
-    if (is_part_of_file && write.base_sequence == own_write->base_sequence) return make_unsynced_error(write);
-  }
+  if (const UnsyncedWrite* other = find_other_part(writes, *own_write)) return make_unsynced_error(*other);
   return true;
 }
 

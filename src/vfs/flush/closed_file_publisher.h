@@ -4,16 +4,17 @@
 #include "vfs/flush/commit_router.h"
 #include "vfs/flush/copy_fallback_guard.h"
 #include "vfs/flush/file_committer.h"
+#include "vfs/flush/first_save.h"
 
 namespace sparsefs::vfs {
 
 // Precedes each fsync, rename and link, so that none succeeds on a file that lacks acknowledged writes of its closed
-// handles, on this host or another. It publishes the first save of a file with `commit=fsync`, and otherwise gives kIo
+// handles, on this host or another. It publishes a first save that its close has not, and otherwise gives kIo
 // (docs/policies.md). The caller may hold the kernel's inode and directory locks. Thread-safe.
 class ClosedFilePublisher {
  public:
   ClosedFilePublisher(const Environment& environment, InodeTable& inodes, FileCommitter& committer,
-                      CommitRouter& commits, FileLocks& file_locks);
+                      CommitRouter& commits, FileLocks& file_locks, CopyFallbackGuard& copy_guard);
 
   // Must precede publish_file() for a rename or a link of an open file. See FileCommitter::settle_published_file().
   Status settle_open_file(KernelInode& node, FirstSaveAction action, const Caller& caller);
@@ -23,9 +24,13 @@ class ClosedFilePublisher {
   Status publish_directory(InodeId directory_id, const Caller& caller);
   // Fails if `mtime` would go to the contents that an unsynced close has left in place of its own.
   Status check_explicit_mtime(KernelInode& node, Timestamp mtime);
-  CopyFallbackGuard& get_copy_guard() { return copy_guard_; }
 
  private:
+  // Returns whether the last release had begun the commit of a first save. That commit has then ended.
+  Result<bool> wait_for_first_save(KernelInode& node, const Caller& caller);
+  // Waits for the first saves that are about to be published, confirms the heads, and returns the other keys.
+  Result<std::vector<metadata::UnsyncedWrite>> confirm_files(const UnsyncedWriteLister& list_writes,
+                                                             const Caller& caller);
   // Publishes the draft of this host, or reports its discard.
   Status settle_discard(const Inode& inode, metadata::CommitKind kind, const Caller& caller);
   // Whether this host's first save still belongs to the file, which it does not after a truncation to 0 on another
@@ -55,7 +60,7 @@ class ClosedFilePublisher {
   FileCommitter& committer_;
   CommitRouter& commits_;
   FileLocks& file_locks_;
-  CopyFallbackGuard copy_guard_{inodes_, committer_};
+  CopyFallbackGuard& copy_guard_;
   prometheus::Counter& published_counter_ =
       get_counter("published_drafts", "Unsynced closes whose changes a later rename or fsync has committed");
 };

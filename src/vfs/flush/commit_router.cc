@@ -1,5 +1,6 @@
 #include "vfs/flush/commit_router.h"
 
+#include "metadata/history/unsynced_writes.h"
 #include "vfs/flush/death_rules.h"
 #include "vfs/flush/policy_rules.h"
 #include "vfs/inode/handle.h"
@@ -66,7 +67,12 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
       request.conflict = metadata::ConflictPolicy::kRefuse;
       return error;
     }
-    request.requires_no_write_lock = open.is_lock_released && open.was_holder_idle && !request.is_draft;
+    request.is_unconfirmed = node->get_commit_policy() == metadata::CommitPolicy::kFsync &&
+                             request.kind == metadata::CommitKind::kBackground &&
+                             !request.published_draft_key.empty() &&
+                             metadata::can_store_unconfirmed_head(directory_tree_.get_etcd());
+    request.requires_no_write_lock =
+        open.is_lock_released && (open.was_holder_idle || request.is_unconfirmed) && !request.is_draft;
     request.lock_key = request.requires_no_write_lock ? "" : open.lock_key;
     if (request.requires_no_write_lock && request.conflict == metadata::ConflictPolicy::kReplace)
       request.conflict = metadata::ConflictPolicy::kRefuse;

@@ -33,17 +33,27 @@ Status CopyFallbackGuard::check_source(ThreadId thread_id, KernelInode& node) {
 
 Status CopyFallbackGuard::check_target(ThreadId thread_id, const EntryName& name) {
   for (const Refusal& refusal : list_refusals(thread_id)) {
-    const KernelInodePointer source = inodes_.find_open_node(refusal.inode_id);
-    const FileHandlePointer handle = source ? committer_.find_opened_handle(*source, thread_id) : nullptr;
-    if (!handle || !handle->is_active() || is_open_for_writing(handle->get_open_flags())) continue;
-    const InodeState state = inodes_.get_state(*source);
-    if (state.inode.head.sequence != refusal.head_sequence) continue;  // The save was repeated.
-    const EntryName& source_name = state.last_name;
-    if (name == refusal.target || (name.name == source_name.name && name.parent != source_name.parent)) {
+    const std::optional<EntryName> source = find_open_source(refusal);
+    if (source && (name == refusal.target || (name.name == source->name && name.parent != source->parent)))
       return take_error(thread_id, refusal.inode_id);
-    }
   }
   return {};
+}
+
+Status CopyFallbackGuard::check_symlink(ThreadId thread_id, const EntryName& name) {
+  for (const Refusal& refusal : list_refusals(thread_id)) {
+    if (name == refusal.target && find_open_source(refusal)) return take_error(thread_id, refusal.inode_id);
+  }
+  return {};
+}
+
+std::optional<EntryName> CopyFallbackGuard::find_open_source(const Refusal& refusal) {
+  const KernelInodePointer source = inodes_.find_open_node(refusal.inode_id);
+  const FileHandlePointer handle = source ? committer_.find_opened_handle(*source, refusal.thread_id) : nullptr;
+  if (!handle || !handle->is_active() || is_open_for_writing(handle->get_open_flags())) return std::nullopt;
+  const InodeState state = inodes_.get_state(*source);
+  if (state.inode.head.sequence != refusal.head_sequence) return std::nullopt;  // The save was repeated.
+  return state.last_name;
 }
 
 std::vector<CopyFallbackGuard::Refusal> CopyFallbackGuard::list_refusals(ThreadId thread_id) {

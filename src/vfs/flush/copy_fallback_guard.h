@@ -19,11 +19,14 @@ class CopyFallbackGuard {
   // The thread begins another rename or link, so it has handled the errors of earlier ones.
   void clear_refusals(ThreadId thread_id) EXCLUDES(mutex_);
 
-  // One of these two fails once for each refusal. The first is for a read-only open, and fails if `node` is empty.
+  // One of these three fails once for each refusal. The first is for a read-only open, and fails if `node` is empty.
   Status check_source(ThreadId thread_id, KernelInode& node) EXCLUDES(mutex_);
   // For a writable open or a creation. Fails if the thread has the refused revision open, and `name` is the target of
   // the rename, or that file's name in another directory.
   Status check_target(ThreadId thread_id, const EntryName& name) EXCLUDES(mutex_);
+  // For a lookup that has found a symlink, and is not that of a stat or a rename. Fails like check_target() if `name`
+  // is the target of the rename, because the copy would open whatever the symlink points to.
+  Status check_symlink(ThreadId thread_id, const EntryName& name) EXCLUDES(mutex_);
 
  private:
   struct Refusal {
@@ -33,6 +36,8 @@ class CopyFallbackGuard {
     EntryName target;
   };
 
+  // Returns the name of the refused revision if the thread has that open for reading.
+  std::optional<EntryName> find_open_source(const Refusal& refusal);
   std::vector<Refusal> list_refusals(ThreadId thread_id) EXCLUDES(mutex_);
   Status take_error(ThreadId thread_id, InodeId inode_id) EXCLUDES(mutex_);
 

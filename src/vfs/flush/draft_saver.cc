@@ -28,7 +28,7 @@ DraftSaver::DraftSaver(const Environment& environment)
       lost_counter_(get_counter("lost_drafts", "Sets of unsynced changes that could not be saved as a draft")),
       pool_("draft", options_.draft_thread_count) {}
 
-void DraftSaver::save_draft(Discard discard, std::unique_ptr<overlay::DiscardedChanges> changes) {
+void DraftSaver::save_draft(Discard discard, std::shared_ptr<overlay::DiscardedChanges> changes) {
   spdlog::warn("the unsynced changes to {} are not committed: {}", discard.file_description,
                describe_failure(discard.cause));
   if (discard.cause == ClosePhase::kUnsynced) {
@@ -38,13 +38,14 @@ void DraftSaver::save_draft(Discard discard, std::unique_ptr<overlay::DiscardedC
   }
   if (!changes) return;
   MutexLock lock(mutex_);
-  const auto draft = pending_drafts_.emplace(discard.inode_id, make_deadline(options_.draft_wait_timeout));
+  const auto draft =
+      pending_drafts_.emplace(discard.inode_id, PendingDraft{make_deadline(options_.draft_wait_timeout), changes});
   // The timeout includes the time in the queue, during which the changes hold staging space.
   CallContext context{make_deadline(options_.draft_timeout), Priority::kCommit, contexts_.get_stop_token()};
   pool_.submit([this, draft, changes = std::move(changes), discard = std::move(discard),
                 context = std::move(context)]() mutable {
     if (discard.on_start) discard.on_start(discard);
-    // The draft of an unsynced close is the only copy of writes whose close has succeeded.
+    // A rename may publish this draft, which can have stores that followed the last close.
     const auto timeout = discard.cause == ClosePhase::kUnsynced ? overlay::DraftTimeout::kWithoutProgress
                                                                 : overlay::DraftTimeout::kFixed;
     const Result<etcd::Sequence> sequence =
@@ -61,16 +62,21 @@ void DraftSaver::save_draft(Discard discard, std::unique_ptr<overlay::DiscardedC
 void DraftSaver::wait_for_file(InodeId inode_id) {
   MutexLock lock(mutex_);
   if (!pending_drafts_.contains(inode_id)) return;
-  const Deadline deadline = std::prev(pending_drafts_.upper_bound(inode_id))->second;
+  const Deadline deadline = std::prev(pending_drafts_.upper_bound(inode_id))->second.wait_deadline;
   while (pending_drafts_.contains(inode_id) && draft_finished_.wait_until(mutex_, deadline)) {
   }
 }
 
-void DraftSaver::wait_until_saved(InodeId inode_id, const CallContext& context) {
+Status DraftSaver::wait_until_saved(InodeId inode_id, const CallContext& context) {
+  const auto start = SteadyClock::now();
   MutexLock lock(mutex_);
-  while (pending_drafts_.contains(inode_id) && !context.is_expired()) {
+  while (pending_drafts_.contains(inode_id)) {
+    TRY(metadata::check_context(context, "waiting for a draft"));
+    if (const auto changes = pending_drafts_.find(inode_id)->second.changes.lock())
+      TRY(changes->check_upload_access(start));
     draft_finished_.wait_until(mutex_, make_deadline(kStopPollInterval));
   }
+  return {};
 }
 
 bool DraftSaver::is_idle() {

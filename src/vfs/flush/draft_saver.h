@@ -25,16 +25,22 @@ class DraftSaver {
   explicit DraftSaver(const Environment& environment);
 
   // Also logs and counts the discard. `changes` is null if a failed writeback has lost them all.
-  void save_draft(Discard discard, std::unique_ptr<overlay::DiscardedChanges> changes) EXCLUDES(mutex_);
+  void save_draft(Discard discard, std::shared_ptr<overlay::DiscardedChanges> changes) EXCLUDES(mutex_);
   // Returns once each draft of the file is saved, lost, or older than draft_wait_timeout.
   void wait_for_file(InodeId inode_id) EXCLUDES(mutex_);
-  // Returns once each draft of the file is saved or lost, or `context` has expired.
-  void wait_until_saved(InodeId inode_id, const CallContext& context) EXCLUDES(mutex_);
+  // Returns once each draft of the file is saved or lost. Fails when `context` expires, or an fsync would give up
+  // because the store denies the uploads.
+  Status wait_until_saved(InodeId inode_id, const CallContext& context) EXCLUDES(mutex_);
   bool is_idle() EXCLUDES(mutex_);
   void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
   size_t get_lost_draft_count() EXCLUDES(mutex_);
 
  private:
+  struct PendingDraft {
+    Deadline wait_deadline;  // For wait_for_file().
+    std::weak_ptr<const overlay::DiscardedChanges> changes;
+  };
+
   void record_result(const Status& status, const std::string& file_description) REQUIRES(mutex_);
 
   const Options& options_;
@@ -46,7 +52,7 @@ class DraftSaver {
   prometheus::Counter& lost_counter_;
   Mutex mutex_;
   ConditionVariable draft_finished_;
-  std::multimap<InodeId, Deadline> pending_drafts_ GUARDED_BY(mutex_);  // With the end of the wait for each.
+  std::multimap<InodeId, PendingDraft> pending_drafts_ GUARDED_BY(mutex_);
   size_t lost_draft_count_ GUARDED_BY(mutex_) = 0;
   ThreadPool pool_;
 };

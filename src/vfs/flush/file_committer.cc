@@ -68,8 +68,14 @@ bool FileCommitter::has_written(FileHandle& handle) {
 }
 
 Status FileCommitter::wait_until_draft_is_saved(InodeId inode_id, const CallContext& context) {
-  shared_.drafts.wait_until_saved(inode_id, context);
-  return metadata::check_context(context, "waiting for a draft");
+  return shared_.drafts.wait_until_saved(inode_id, context);
+}
+
+bool FileCommitter::is_publishing_first_save(KernelInode& node) {
+  const auto controller = find_controller(node);
+  return controller && controller->get_executor().query_observed_state([](const FlushState& state) {
+    return state.file.is_publication_due && state.writers.handles.empty() && state.close.is_flushing();
+  });
 }
 
 void FileCommitter::record_truncation_to_zero(KernelInode& node, const Caller& caller) {
@@ -261,7 +267,7 @@ Status FileCommitter::run_close(FileHandle& handle, const Caller& caller, Closer
     const bool leaves_writes =
         needs_fsync && may_own_changes &&
         (facts.role == ProcessRole::kWriter || (facts.role == ProcessRole::kOpener && facts.handle_may_have_stores));
-    Status announcement = leaves_writes ? controller.announce_unsynced_close(caller, closer.phase) : Status();
+    Status announcement = leaves_writes ? controller.save_unsynced_close(handle, closer, caller) : Status();
     TRY(controller.close_without_flush(handle, closer, action));
     if (closer_status.is_death_assumed() && action == CloseAction::kRecordDeath)
       return make_unknown_closer_error(caller);

@@ -36,7 +36,9 @@ class FileCommitter {
   void settle_unsynced_close(KernelInode& node) EXCLUDES(mutex_);
   // False if settle_published_file() would do nothing. Does not wait.
   bool may_need_discard(KernelInode& node) EXCLUDES(mutex_);
-  // Returns once each draft of the file is saved or lost.
+  // Whether the release of the last writable handle has begun the commit of a first save (first_save.h).
+  bool is_publishing_first_save(KernelInode& node) EXCLUDES(mutex_);
+  // See DraftSaver::wait_until_saved().
   Status wait_until_draft_is_saved(InodeId inode_id, const CallContext& context);
   DiscardTable& get_discards() { return shared_.discards; }
   // The file no longer depends on any change that was discarded.

@@ -72,8 +72,9 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   // After a failure of commit_close(): has the changes discarded and waits for that, unless the handle `is_still_held`.
   void discard_after_failed_close(FileHandle& handle, ProcessIdentity process, const Caller& caller,
                                   bool is_still_held);
-  // Must precede the reply to a close that leaves the changes of a file with `commit=fsync` uncommitted.
-  Status announce_unsynced_close(const Caller& caller, ProcessPhase phase);
+  // Must precede the reply to a close that leaves the changes of a file with `commit=fsync` uncommitted. Stores
+  // their draft unless the closer was killed, and tells the other hosts.
+  Status save_unsynced_close(FileHandle& handle, const ClosingProcess& closer, const Caller& caller);
 
   // See FileCommitter for these four.
   Status discard_failed_changes(std::optional<ThreadId> opener_id, const CallContext& context);
@@ -97,6 +98,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void flush_periodically();
   void record_failed_flush(const Caller& caller);
   // Fails if the close of `handle` must report an earlier discard.
+  Status save_draft(FileHandle& handle, const Caller& caller);
   Status check_discards(FileHandle& handle, const ClosingProcess& closer);
   Status wait_for_classification(const std::stop_token& stop_token) REQUIRES(executor_.mutex);
   // Waits for the background tasks of a file that no process uses, unless its base is the head.

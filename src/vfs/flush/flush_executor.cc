@@ -92,7 +92,8 @@ const FlushState& FlushExecutor::observe_state() {
        .name = std::move(inode_state.last_name.name),
        .commit_policy = node.get_commit_policy(),
        .may_have_cached_pages = node.get_page_cache().may_have_cached_pages(),
-       .has_lock_holder = has_lock_holder}});
+       .has_lock_holder = has_lock_holder,
+       .is_publication_due = marker.is_publication_due()}});
   return state_;
 }
 
@@ -196,6 +197,18 @@ Status FlushExecutor::run_flush(Flush& flush, const Caller& caller, CutMode mode
   if (!status) spdlog::warn("flush of {} failed: {}", io.describe_file(), status.error().message);
   if (status && node.get_commit_policy() == metadata::CommitPolicy::kFsync) restore_key_of_late_stores(caller);
   return convert_io_result(status);
+}
+
+Status FlushExecutor::save_draft(Flush& flush, const Caller& caller) {
+  TRY(convert_io_result(take_cut(flush, caller, CutMode::kUseBarrier)));
+  TRY(convert_io_result(check_cut(flush, caller.stop_token)));
+  const InodeState state = shared.inodes.get_state(node);
+  Status status = flush.file->save_draft(
+      flush.cut.value(), {state.open.opened_name, state.get_authorized_permissions()}, caller.stop_token);
+  // Another host has removed the file, which on a local disk fails no close either.
+  if (status || status.error().code == ErrorCode::kStale) return {};
+  spdlog::warn("the close of {} has stored no draft: {}", io.describe_file(), status.error().message);
+  return convert_io_result(std::move(status));
 }
 
 Status FlushExecutor::take_cut(Flush& flush, const Caller& caller, CutMode mode) {
@@ -323,7 +336,9 @@ void FlushExecutor::resolve_failure() {
   }
   io.replace_pages_and_size();
   const std::optional<DiscardEntry> entry = shared.discards.find_entry(get_inode_id());
-  if (entry && !entry->facts.was_written_since) marker.mark_failed_close();
+  if (!entry || entry->facts.was_written_since) return;
+  marker.mark_failed_close();
+  if (auto write = marker.take_missing_write()) shared.missing_keys.add_write(*std::move(write));
 }
 
 void FlushExecutor::discard_changes(const actions::DiscardChanges& action) {

@@ -5,6 +5,7 @@
 #include "vfs/flush/file_tasks.h"
 #include "vfs/flush/flush_io.h"
 #include "vfs/flush/flush_queries.h"
+#include "vfs/flush/missing_key_writer.h"
 #include "vfs/flush/unsynced_write_marker.h"
 #include "vfs/inode/handle_list.h"
 #include "vfs/process/process_registry.h"
@@ -18,6 +19,7 @@ struct FlushEnvironment {
   ProcessRegistry process_registry{environment};
   DiscardTable discards{environment};
   DraftSaver drafts{environment};
+  MissingKeyWriter missing_keys{environment, discards};
   ThreadPool pool{"close", environment.options.close_thread_count};
   std::atomic<size_t> revoked_handle_count = 0;  // Of those that are not released.
   // Set before any file is stopped. A file that is opened later is stopped from the start.
@@ -93,6 +95,8 @@ class FlushExecutor {
 
   // Takes the cut, unless `flush` has one, and commits it.
   Status run_flush(Flush& flush, const Caller& caller, CutMode mode) EXCLUDES(mutex);
+  // Takes the cut, and stores the changes before it as a draft.
+  Status save_draft(Flush& flush, const Caller& caller) EXCLUDES(mutex);
   // Runs `flush`, which has a cut, in the background.
   void start_background_commit(Flush flush) REQUIRES(mutex);
   // The caller holds a reference to the file.

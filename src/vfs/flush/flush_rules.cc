@@ -213,7 +213,9 @@ void apply_rule(Transition& transition, const events::BackgroundCutTaken& event)
 
 void apply_rule(Transition& transition, const events::BackgroundCommitEnded& event) {
   FlushState& state = transition.state;
-  if (!event.has_succeeded && !state.killed_writers.has_abandoned_changes(state.close, event.flush)) {
+  if (!event.has_succeeded && state.file.is_publication_due) {
+    state.close.record_failure(ClosePhase::kUnsynced);  // A rename or an fsync can still publish the draft.
+  } else if (!event.has_succeeded && !state.killed_writers.has_abandoned_changes(state.close, event.flush)) {
     state.close.record_failure(ClosePhase::kCloseFailed);
     record_unreported_failure(state, event.start_time, state.close.next_flush);
   }

@@ -51,7 +51,8 @@ struct FileObservation {
   std::string name;
   metadata::CommitPolicy commit_policy = metadata::CommitPolicy::kClose;
   bool may_have_cached_pages = false;
-  bool has_lock_holder = false;  // The file is locked, and an unreleased handle has requested a lock.
+  bool has_lock_holder = false;     // The file is locked, and an unreleased handle has requested a lock.
+  bool is_publication_due = false;  // See UnsyncedWriteMarker.
 };
 
 // A process that has opened a handle, or changed the file through it.

@@ -3,21 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
+#include "vfs/flush/first_save.h"
 #include "vfs/io_error.h"
 
 namespace sparsefs::vfs {
 
 using metadata::CommitPolicy;
 using metadata::UnsyncedCause;
-
-namespace {
-
-void log_missing_key(InodeId inode_id, const Status& status) {
-  if (status) return;
-  spdlog::warn("other hosts do not know that inode {} has uncommitted writes: {}", inode_id, status.error().message);
-}
-
-}  // namespace
 
 std::string get_mount_name(const Services& services) {
   std::error_code error;
@@ -36,8 +28,9 @@ Status UnsyncedWriteMarker::mark_first_save(const Caller& caller) {
   return {};
 }
 
-Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase phase,
+Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase phase, bool may_publish,
                                              const std::function<void()>& wait_for_commits) {
+  is_first_save_closed_ = false;
   const bool is_killed = phase == ProcessPhase::kKilled;
   if (!is_killed) wait_for_commits();  // They delete the key, also if their cuts precede the closer's writes.
   const InodeState state = inodes_.get_state(node_);
@@ -48,16 +41,37 @@ Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase 
   const ContextFactory& contexts = environment_.contexts;
   // An outage must not keep a killed process alive.
   if (is_killed) {
-    return put_key(state, state.inode.head.sequence, /*is_closed=*/false,
-                   contexts.make_context().with_timeout(environment_.options.resolution_timeout));
+    record_missing_key(put_key(state, state.inode.head.sequence, /*is_closed=*/false,
+                               contexts.make_context().with_timeout(environment_.options.resolution_timeout)));
+    return {};
   }
+  is_key_missing_ = true;  // Until the put below.
   const auto make_context = [&] { return contexts.make_caller_context(caller.stop_token, Priority::kCommit); };
   const std::optional<etcd::Sequence> head_sequence = TRY(read_head_sequence(state.inode.id, make_context()));
   if (!head_sequence) return {};
   // That head may be another process's commit of these writes, whose reply has not arrived.
   if (*head_sequence != state.inode.head.sequence) wait_for_commits();
   if (!state.open.file->get_state().is_dirty) return {};
-  return put_key(state, *head_sequence, /*is_closed=*/true, make_context());
+  const bool is_due =
+      may_publish && *head_sequence == state.inode.head.sequence && TRY(has_first_save(state, make_context()));
+  TRY(put_key(state, *head_sequence, /*is_closed=*/true, make_context(), UnsyncedCause::kPolicy,
+              is_due ? get_wall_time() + kPublicationTimeout : Timestamp()));
+  is_key_missing_ = false;
+  is_first_save_closed_ = is_due;
+  return {};
+}
+
+Result<bool> UnsyncedWriteMarker::has_first_save(const InodeState& state, const CallContext& context) {
+  etcd::KeyValueStore& etcd = environment_.services.directory_tree.get_etcd();
+  // Without that key, a save that is repeated after an exception would be an overwrite, and its rename would fail.
+  if (!metadata::can_store_unconfirmed_head(etcd) || !may_have_first_save(state.inode)) return false;
+  const auto writes = TRY(convert_io_result(metadata::list_unsynced_writes(etcd, {state.inode.id}, context)));
+  return is_first_save(state.open.file->get_state(), state.inode.head, writes, get_mount_name(environment_.services));
+}
+
+bool UnsyncedWriteMarker::is_publication_due() const {
+  const auto file = is_first_save_closed_ ? inodes_.get_file(node_) : nullptr;
+  return file && file->get_state().is_saved;
 }
 
 // A failed writeback would lose the stores, so a failure is only logged. No signal interrupts the wait for a writeback,
@@ -66,7 +80,7 @@ void UnsyncedWriteMarker::mark_late_stores() {
   if (has_marked_stores_.exchange(true)) return;
   const CallContext context =
       environment_.contexts.make_context(Priority::kCommit).with_timeout(environment_.options.resolution_timeout);
-  log_missing_key(inodes_.get_inode(node_).id, put_key_of_late_stores(context));
+  record_missing_key(put_key_of_late_stores(context));
 }
 
 Status UnsyncedWriteMarker::put_key_of_late_stores(const CallContext& context) {
@@ -80,9 +94,8 @@ Status UnsyncedWriteMarker::put_key_of_late_stores(const CallContext& context) {
 }
 
 void UnsyncedWriteMarker::remark_late_stores(const InodeState& state, const Caller& caller) {
-  log_missing_key(state.inode.id,
-                  put_key(state, state.inode.head.sequence, /*is_closed=*/true,
-                          environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit)));
+  record_missing_key(put_key(state, state.inode.head.sequence, /*is_closed=*/true,
+                             environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit)));
 }
 
 void UnsyncedWriteMarker::try_put_key(UnsyncedCause cause) {
@@ -98,7 +111,28 @@ void UnsyncedWriteMarker::try_put_key(UnsyncedCause cause) {
         read_head_sequence(state.inode.id, context.with_timeout(environment_.options.resolution_timeout));
     base_sequence = head_sequence.value_or(std::nullopt).value_or(base_sequence);
   }
-  log_missing_key(state.inode.id, put_key(state, base_sequence, is_closed, context, cause));
+  record_missing_key(put_key(state, base_sequence, is_closed, context, cause));
+}
+
+void UnsyncedWriteMarker::record_missing_key(const Status& status) {
+  is_key_missing_ = !status;
+  if (status) return;
+  spdlog::warn("other hosts do not know that inode {} has uncommitted writes: {}", inodes_.get_inode(node_).id,
+               status.error().message);
+}
+
+std::optional<metadata::UnsyncedWrite> UnsyncedWriteMarker::take_missing_write() {
+  if (!is_key_missing_.exchange(false)) return std::nullopt;
+  const InodeState state = inodes_.get_state(node_);
+  const bool needs_fsync = node_.get_commit_policy() == CommitPolicy::kFsync;
+  // A first save has had its key since before its first write.
+  if (needs_fsync && state.inode.head.revision.size == 0) return std::nullopt;
+  return metadata::UnsyncedWrite{.inode_id = state.inode.id,
+                                 .host_name = get_mount_name(environment_.services),
+                                 .directory_id = state.last_name.parent,
+                                 .base_sequence = state.inode.head.sequence,
+                                 .is_closed = true,
+                                 .cause = needs_fsync ? UnsyncedCause::kPolicy : UnsyncedCause::kFailedClose};
 }
 
 // A key that is not deleted fails a later call, and loses nothing.
@@ -135,14 +169,15 @@ Result<std::optional<etcd::Sequence>> UnsyncedWriteMarker::read_head_sequence(In
 }
 
 Status UnsyncedWriteMarker::put_key(const InodeState& state, etcd::Sequence base_sequence, bool is_closed,
-                                    const CallContext& context, UnsyncedCause cause) {
+                                    const CallContext& context, UnsyncedCause cause, Timestamp publication_deadline) {
   const Services& services = environment_.services;
   const metadata::UnsyncedWrite write{.inode_id = state.inode.id,
                                       .host_name = get_mount_name(services),
                                       .directory_id = state.last_name.parent,
                                       .base_sequence = base_sequence,
                                       .is_closed = is_closed,
-                                      .cause = cause};
+                                      .cause = cause,
+                                      .publication_deadline = publication_deadline};
   return convert_io_result(metadata::put_unsynced_write(services.directory_tree.get_etcd(), write, context));
 }
 

@@ -24,7 +24,11 @@ class UnsyncedWriteMarker {
   Status mark_first_save(const Caller& caller);
   // For a close. Until then, other hosts may publish a base that has bytes, which is a whole file.
   // `wait_for_commits` returns once the flushes of the file that have taken their cuts on this host have ended.
-  Status mark_closed_file(const Caller& caller, ProcessPhase phase, const std::function<void()>& wait_for_commits);
+  // With `may_publish`, the closer has stored its draft, and no earlier discard is pending.
+  Status mark_closed_file(const Caller& caller, ProcessPhase phase, bool may_publish,
+                          const std::function<void()>& wait_for_commits);
+  // Whether the last mark_closed_file() has found a first save, and the file has not changed since its draft.
+  bool is_publication_due() const;
   // For the writeback of a mapping whose descriptors may all be closed, so that no close follows. Gives up after
   // resolution_timeout.
   void mark_late_stores();
@@ -34,13 +38,15 @@ class UnsyncedWriteMarker {
   // These two are for any policy, and give up after kKeyTimeout. The first follows the discard, and needs no reference.
   void mark_failed_close() { try_put_key(metadata::UnsyncedCause::kFailedClose); }
   void mark_background_commit() { try_put_key(metadata::UnsyncedCause::kBackgroundCommit); }
+  // After a discard. Returns the key that etcd still lacks, if any.
+  std::optional<metadata::UnsyncedWrite> take_missing_write();
   // The file is empty, whatever any host has written to an empty base.
   void remove_first_save(const Caller& caller);
   bool may_have_first_save_key() const { return is_first_save_checked_; }
   // Deletes this mount's key of an empty file that has no changes, unless it may stand for an earlier save.
   Status remove_unused_key(const Caller& caller);
   // The key may have been deleted. Does not wait.
-  void reset() { is_first_save_checked_ = has_marked_stores_ = false; }
+  void reset() { is_first_save_checked_ = has_marked_stores_ = is_first_save_closed_ = false; }
 
  private:
   friend StateCodec<UnsyncedWriteMarker>;
@@ -48,9 +54,11 @@ class UnsyncedWriteMarker {
   // A close follows every commit so far, so its key names the head, also if an open handle has kept this host at an
   // older base. Nothing if the file was removed.
   Result<std::optional<etcd::Sequence>> read_head_sequence(InodeId inode_id, const CallContext& context);
+  Result<bool> has_first_save(const InodeState& state, const CallContext& context);
   Status put_key(const InodeState& state, etcd::Sequence base_sequence, bool is_closed, const CallContext& context,
-                 metadata::UnsyncedCause cause = metadata::UnsyncedCause::kPolicy);
+                 metadata::UnsyncedCause cause = metadata::UnsyncedCause::kPolicy, Timestamp publication_deadline = {});
   Status put_key_of_late_stores(const CallContext& context);
+  void record_missing_key(const Status& status);
   void try_put_key(metadata::UnsyncedCause cause);
 
   const Environment& environment_;
@@ -58,6 +66,8 @@ class UnsyncedWriteMarker {
   KernelInode& node_;
   std::atomic<bool> is_first_save_checked_ = false;
   std::atomic<bool> has_marked_stores_ = false;
+  std::atomic<bool> is_first_save_closed_ = false;
+  std::atomic<bool> is_key_missing_ = false;
 };
 
 }  // namespace sparsefs::vfs

@@ -281,7 +281,8 @@ ReleaseFacts get_release_facts(const FlushState& state, HandleId handle_id) {
           .has_killed_last_holder = state.is_pending(handle.killed_holder_flush),
           .has_killed_command = state.is_pending(handle.killed_command_flush),
           .may_have_missed_close = state.may_miss_close && has_unclosed_process(handle),
-          .commit_policy = state.file.commit_policy};
+          .commit_policy = state.file.commit_policy,
+          .is_publication_due = state.file.is_publication_due};
 }
 
 }  // namespace sparsefs::vfs

@@ -55,6 +55,8 @@ Result<OpenedNode> FileOpener::open_node(const KernelInodePointer& node, CacheGe
                                          const Caller& caller) {
   const ScopedTimer timer(get_open_histogram());
   if (has_fixed_sequence(node->get_kind())) {
+    if (is_snapshot_kind(node->get_kind()))
+      TRY(snapshots_.check_present_access(inodes_.get_inode(*node), S_IROTH, caller));
     OpenedNode opened{node};
     TRY(open_revision(node, make_context(caller)));
     return opened;

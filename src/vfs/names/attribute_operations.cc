@@ -1,5 +1,6 @@
 #include "vfs/names/attribute_operations.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "metadata/records.h"
@@ -180,16 +181,36 @@ Status AttributeOperations::clear_set_id_bits(KernelInode& node, const Caller& c
   return {};
 }
 
-void AttributeOperations::clear_stored_set_id_bits(const FileHandle& handle, const Caller& caller) {
+// The commit is not conditional on the mode, or another host's attribute changes could starve it.
+Status AttributeOperations::flush_without_set_id_bits(const FileHandle& handle, const Caller& caller,
+                                                      const std::function<Status()>& flush) {
   KernelInode& node = *handle.get_node();
-  const Inode cached = inodes_.get_inode(node);
+  const Inode base = inodes_.get_inode(node);
   const uint32_t uid = handle.get_opener().uid;
-  if (uid == 0 || uid == cached.uid || !handle.get_file()->get_state().is_dirty) return;
-  const CallContext context = contexts_.make_caller_context(caller.stop_token).with_timeout(options_.cache_timeout);
-  if (!fetch_attributes(node, context) || metadata::get_cleared_set_id_bits(inodes_.get_inode(node).mode) == 0) return;
-  if (PermissionChecker(processes_, caller).has_owner_rights(inodes_.get_inode(node).get_permissions())) return;
-  std::ignore = store_change(node, std::nullopt, {.clears_set_id_bits = true}, caller, context);
+  if (uid == 0 || uid == base.uid || !handle.get_file()->get_state().is_dirty) return flush();
+  // An outage must not add to the timeout of the flush.
+  std::ignore = clear_remote_set_id_bits(node, caller, options_.cache_timeout);
+  Status status = flush();
+  if (inodes_.get_inode(node).head.sequence == base.head.sequence) return status;
+  if (const Status clearing = clear_remote_set_id_bits(node, caller, options_.io_timeout); !clearing) {
+    spdlog::warn("inode {} may keep a set-ID bit after a write by uid {}: {}", base.id, uid, clearing.error().message);
+  }
+  return status;
+}
+
+Status AttributeOperations::clear_remote_set_id_bits(KernelInode& node, const Caller& caller, Duration timeout) {
+  const CallContext context = contexts_.make_caller_context(caller.stop_token).with_timeout(timeout);
+  TRY(fetch_attributes(node, context));
+  const InodeState state = inodes_.get_state(node);
+  const metadata::Permissions permissions = state.inode.get_permissions();
+  // A write that follows a chmod on this host clears the bits itself.
+  if (metadata::get_cleared_set_id_bits(permissions.mode) == 0 || state.open.locally_set_permissions == permissions ||
+      PermissionChecker(processes_, caller).has_owner_rights(permissions)) {
+    return {};
+  }
+  TRY(store_change(node, std::nullopt, {.clears_set_id_bits = true}, caller, context));
   kernel_cache_.invalidate_attributes(node);
+  return {};
 }
 
 Status AttributeOperations::refresh_view_directory(KernelInode& node, const CallContext& context) {

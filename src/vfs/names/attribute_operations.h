@@ -22,11 +22,13 @@ class AttributeOperations {
   Result<metadata::ExtendedAttributes> get_extended_attributes(KernelInode& node, const Caller& caller);
   // Does what Linux does when an unprivileged caller changes the contents of a file.
   Status clear_set_id_bits(KernelInode& node, const Caller& caller);
-  // Before the flush of a handle that has written: the same for bits that another host has set, unless the opener or
-  // `caller` could have set them itself. Gives up if etcd does not answer within `cache_timeout`.
-  void clear_stored_set_id_bits(const FileHandle& handle, const Caller& caller);
+  // Runs `flush`, for a handle that has written. Before it and after its commit, does the same for the bits that
+  // another host has set, unless the opener or `caller` could have set them itself.
+  Status flush_without_set_id_bits(const FileHandle& handle, const Caller& caller,
+                                   const std::function<Status()>& flush);
 
  private:
+  Status clear_remote_set_id_bits(KernelInode& node, const Caller& caller, Duration timeout);
   // Fetches the attributes of an open file or of the root if they are old. It keeps the old ones while the metadata is
   // unreachable.
   void refresh_open_node(KernelInode& node);

@@ -1,7 +1,10 @@
 #include "vfs/names/name_resolver.h"
 
 #include "metadata/edit/edit_names.h"
+#include "metadata/namespace/policy_inheritance.h"
+#include "vfs/flush/copy_fallback_guard.h"
 #include "vfs/flush/file_committer.h"
+#include "vfs/flush/first_save.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -26,7 +29,7 @@ Result<EntryName> make_entry_name(InodeTable& inodes, KernelInodeId parent_id, s
 
 NameResolver::NameResolver(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
                            LookupHistory& lookups, PathPrefetcher& prefetcher, CloseDetector& close_detector,
-                           HistoryView& history, FileCommitter& committer)
+                           HistoryView& history, FileCommitter& committer, CopyFallbackGuard& copy_guard)
     : options_(environment.options),
       contexts_(environment.contexts),
       clock_(environment.services.clock),
@@ -40,6 +43,7 @@ NameResolver::NameResolver(const Environment& environment, InodeTable& inodes, N
       close_detector_(close_detector),
       history_(history),
       committer_(committer),
+      copy_guard_(copy_guard),
       relocator_(environment, inodes) {}
 
 Result<InodeDescription> NameResolver::lookup_entry(KernelInodeId parent_id, std::string_view name,
@@ -53,7 +57,8 @@ Result<InodeDescription> NameResolver::lookup_entry(KernelInodeId parent_id, std
     return history_.lookup_entry(*parent, name, caller);
   const Request request{edit_name ? *edit_name : TRY(make_entry_name(inodes_, parent_id, name)), caller.thread_id,
                         processes_.classify_path_call(caller.thread_id),
-                        contexts_.make_caller_context(caller.stop_token)};
+                        contexts_.make_caller_context(caller.stop_token),
+                        edit_name ? std::nullopt : std::optional(inodes_.get_inode(*parent).policy)};
   relocator_.prepare_lookup(caller.thread_id, request.context);
   const InodeDescription description =
       TRY(request.call == PathCall::kAttributeRead ? lookup_for_attributes(request) : resolve_name(request));
@@ -87,6 +92,14 @@ Result<InodeDescription> NameResolver::resolve_name(const Request& request) {
   }
   const uint64_t version = prefetched ? prefetched->name_version : name_locks_.get_version(request.name);
   Fetch fetch = TRY(fetch_entry(request, prefetched));
+  if (fetch.entry.inode && S_ISLNK(fetch.entry.inode->mode) && request.call != PathCall::kAttributeRead &&
+      request.call != PathCall::kRename) {
+    TRY(copy_guard_.check_symlink(request.thread_id, request.name));
+  }
+  if (fetch.entry.inode && TRY(update_file(request, *fetch.entry.inode))) {
+    prefetcher_.take_head(request.thread_id, fetch.entry.inode->id);
+    fetch = TRY(fetch_entry(request, std::nullopt));
+  }
   if (may_prefetch && fetch.entry.inode) processes_.record_lookup(request.thread_id, fetch.entry.inode->mode);
   TRY(check_open_nodes(request, fetch.entry));
   TRY(committer_.get_discards().move_to_replacements(request.name, request.context));
@@ -125,6 +138,21 @@ Result<NameResolver::Fetch> NameResolver::fetch_entry(const Request& request,
     }
   }
   return fetch;
+}
+
+Result<bool> NameResolver::update_file(const Request& request, const Inode& inode) {
+  etcd::KeyValueStore& etcd = directory_tree_.get_etcd();
+  // The removal of its other links could not give the file this policy if their directories were unknown.
+  const bool has_other_policy =
+      S_ISREG(inode.mode) && inode.link_count == 1 && inode.policy != request.parent_policy.value_or(inode.policy) &&
+      !metadata::is_working_copy(inode) && request.call != PathCall::kAttributeRead && !options_.is_read_only;
+  // As a lookup, it must work while etcd refuses updates. The next one tries again.
+  if (has_other_policy)
+    std::ignore =
+        metadata::update_entry_policy(etcd, request.name, request.context.with_timeout(options_.resolution_timeout));
+  // The publication of a first save follows the reply to its close.
+  const bool has_new_head = !inodes_.find_open_node(inode.id) && TRY(wait_for_new_head(etcd, inode, request.context));
+  return has_other_policy || has_new_head;
 }
 
 // An open node hides the fetched entry: that of the name if its file was removed, and that of the file if it is behind.

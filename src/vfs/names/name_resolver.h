@@ -8,6 +8,7 @@
 
 namespace sparsefs::vfs {
 
+class CopyFallbackGuard;
 class FileCommitter;
 
 // Fails for a name that is too long or reserved, and in a virtual directory.
@@ -19,7 +20,7 @@ class NameResolver {
  public:
   NameResolver(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, LookupHistory& lookups,
                PathPrefetcher& prefetcher, CloseDetector& close_detector, HistoryView& history,
-               FileCommitter& committer);
+               FileCommitter& committer, CopyFallbackGuard& copy_guard);
 
   // The result counts as a lookup.
   Result<InodeDescription> lookup_entry(KernelInodeId parent_id, std::string_view name, const Caller& caller);
@@ -30,6 +31,7 @@ class NameResolver {
     ThreadId thread_id = kUnknownThread;
     PathCall call = PathCall::kUnknown;
     CallContext context;
+    std::optional<metadata::Policy> parent_policy;  // As this host has last seen it. Nothing under `.sparsefs`.
   };
   struct Fetch {
     FetchedEntry entry;
@@ -40,6 +42,8 @@ class NameResolver {
   Result<InodeDescription> lookup_for_attributes(Request request);
   Result<InodeDescription> resolve_name(const Request& request);
   Result<Fetch> fetch_entry(const Request& request, const std::optional<PathPrefetcher::Entry>& prefetched);
+  // Returns whether the file that the name was found to have must be fetched again.
+  Result<bool> update_file(const Request& request, const Inode& inode);
   Status check_open_nodes(const Request& request, const FetchedEntry& entry);
   Result<InodeDescription> bind_entry(const Request& request, Fetch fetch, const std::function<bool()>& is_valid);
 
@@ -56,6 +60,7 @@ class NameResolver {
   CloseDetector& close_detector_;
   HistoryView& history_;
   FileCommitter& committer_;
+  CopyFallbackGuard& copy_guard_;
   DirectoryRelocator relocator_;
 };
 

@@ -88,14 +88,27 @@ class Job(contextlib.ExitStack):
                 raise OSError(errno.EIO, "page fault failed") if error.errno == errno.EFAULT else error from None
 
 
+def _read_head(path: str, directory: int) -> bytes:
+    """A file whose first save is unpublished has an empty head, of which a read gives EIO."""
+    descriptor = os.open(path, os.O_RDONLY, dir_fd=directory)
+    try:
+        return layout.read_cells(descriptor)
+    except OSError as error:
+        if error.errno != errno.EIO or os.fstat(descriptor).st_size > 0:
+            raise
+        return b""
+    finally:
+        os.close(descriptor)
+
+
 def _read_job_file(job_id: int, directory: int) -> tuple[bytes, bool]:
     """Also returns whether the bytes are those of `model.tmp`, which the job has not renamed over an empty `model`."""
-    if data := layout.read_file(f"{job_id}/model", directory):
+    if data := _read_head(f"{job_id}/model", directory):
         return data, False
     try:
-        return layout.read_file(f"{job_id}/model.tmp", directory), True
+        return _read_head(f"{job_id}/model.tmp", directory), True
     except FileNotFoundError:
-        return layout.read_file(f"{job_id}/model", directory), False
+        return _read_head(f"{job_id}/model", directory), False
 
 
 def audit(host: Host, directory: int, audited: set[object], is_final: bool) -> None:

@@ -20,6 +20,7 @@ PROGRESS_KIND = "flush_rows"
 LOG_PATH = "logs/log"
 LIST_PATH = "checkpoints/list"
 UNSYNCED_PATH = "checkpoints/unsynced"
+SYNCED_ID = 0  # Of the only save of that file that is synced. No call has it.
 POLICIES = {
     "logs": ["commit=always", "conflict=append"],
     "checkpoints": ["commit=fsync", "conflict=refuse", "visibility=open"],
@@ -30,6 +31,9 @@ def create_files(path: Path, worker_count: int) -> None:
     for name in (LOG_PATH, LIST_PATH, UNSYNCED_PATH):
         (path / name).parent.mkdir(exist_ok=True)
         (path / name).touch()
+    with (path / UNSYNCED_PATH).open("wb", buffering=0) as file:
+        _write_id(file.fileno(), SYNCED_ID)
+        os.fsync(file)
 
 
 def _write_id(descriptor: int, call_id: int) -> None:
@@ -120,5 +124,5 @@ def check_calls(calls: list[Call], faults: FaultLog, clock_skew: float, report: 
             _check_log(calls, call["ids"], report)
         elif call["kind"] == "read_list":
             check_list("policy", calls, call, clock_skew, report)
-        elif call["kind"] == "read_unsynced" and call["ids"]:
-            report.add_violation("policy", f"write {call['ids'][0]} became the head with no fsync")
+        elif call["kind"] == "read_unsynced" and call["ids"] != [SYNCED_ID]:
+            report.add_violation("policy", f"the writes {call['ids']} became the head with no fsync")

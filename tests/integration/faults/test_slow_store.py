@@ -13,7 +13,8 @@ import pytest
 
 from harness.cluster import wait_until
 from harness.s3_proxy import format_error_document
-from support.file_model import KIB, MIB, BackgroundCall, copy_range, generate_bytes, get_errno
+from support.file_model import KIB, MIB, BackgroundCall, Mapping, copy_range, generate_bytes, get_errno
+from support.jobs import sync_path
 
 
 @pytest.mark.parametrize("delay_seconds", [0.5, 25], ids=["first attempt", "second attempt"])
@@ -169,6 +170,29 @@ def test_access_denied_fails_fsync_long_before_the_timeout(start_s3_cluster, pro
         finally:
             proxy.intercept = lambda request: None
         assert call.result() == errno.EIO
+
+
+@pytest.mark.parametrize("call_name", ["fsync", "rename"])
+def test_denied_draft_fails_its_publication_long_before_the_timeout(start_s3_cluster, proxy, call_name):
+    cluster = start_s3_cluster()
+    cluster.run("policy", "set", cluster.mounts[0], "commit=fsync")
+    path = cluster.mounts[0] / "file"
+    with path.open("w+b") as file:
+        file.truncate(100 * KIB)
+        mapping = Mapping(file.fileno(), 100 * KIB)
+    proxy.intercept = lambda request: (403, format_error_document("AccessDenied"))
+    with mapping:
+        mapping.store(0, generate_bytes(100 * KIB))
+    wait_until(lambda: path.stat().st_size == 0, "the discard")
+    arguments = (sync_path, path) if call_name == "fsync" else (os.rename, path, path.with_name("moved"))
+    call = BackgroundCall(get_errno, *arguments)
+    try:
+        wait_until(call.done, "the call to fail", timeout=15)
+    finally:
+        proxy.intercept = lambda request: None
+    assert call.result() == errno.EIO
+    sync_path(path)
+    assert (cluster.mounts[1] / "file").stat().st_size == 100 * KIB
 
 
 def test_fsync_behind_overwritten_chunks_does_not_time_out(testbed):

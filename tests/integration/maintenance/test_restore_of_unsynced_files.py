@@ -39,7 +39,6 @@ def test_tree_restore_supersedes_unsynced_writes(testbed, base, is_killed, resto
     assert (testbed.remote / "final/unchanged").stat().st_ino == unchanged_inode
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the draft of a replaced file is dropped")
 def test_tree_restore_keeps_a_draft_that_is_still_uploading(testbed):
     directory = testbed.remote / "run"
     directory.mkdir()
@@ -47,9 +46,7 @@ def test_tree_restore_keeps_a_draft_that_is_still_uploading(testbed):
     testbed.cluster.run("policy", "set", directory, "commit=fsync")
     testbed.cluster.run("snapshot", "create", directory, "best")
     host = testbed.add_host()
-    with testbed.stall_store("puts") as wait_for_stall:
-        (host / "run/model").write_bytes(generate_bytes(MIB))
-        wait_for_stall()
+    with testbed.stall_call("puts", (host / "run/model").write_bytes, generate_bytes(MIB)):
         testbed.cluster.run("restore", directory, "best")
     testbed.cluster.run("snapshot", "delete", directory, "best")
 

@@ -1,11 +1,12 @@
 """Programs whose closes look like those of others that need the opposite result. Only a policy tells them apart."""
 
+import os
 import subprocess
 
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import MAPPING_OPEN_FLAGS
+from support.file_model import MAPPING_OPEN_FLAGS, check_libc_result, libc
 from support.jobs import WRITE_DELTA, Job, publish_synced_file
 
 
@@ -47,10 +48,7 @@ def test_killed_worker_keeps_a_synced_head_whose_pages_its_parent_read(testbed, 
     testbed.assert_head(base)
 
 
-HAS_MANY_LINKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an inode stores at most 8 directories")
-
-
-@pytest.mark.parametrize("link_count", [1, 7, pytest.param(8, marks=HAS_MANY_LINKS)])
+@pytest.mark.parametrize("link_count", [1, 7, 8])
 def test_removed_hard_link_leaves_no_policy(testbed, link_count):
     path, directory = testbed.local / "model", testbed.local / "checkpoints"
     path.write_bytes(b"old")
@@ -61,4 +59,13 @@ def test_removed_hard_link_leaves_no_policy(testbed, link_count):
     for link in directory.iterdir():
         link.unlink()
     path.write_bytes(b"new")
+    testbed.assert_head(b"new")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/syncfs-commits-nothing.md")
+def test_syncfs_commits_open_files(testbed):
+    publish_synced_file(testbed)
+    file = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_TRUNC)
+    os.write(file.descriptor, b"new")
+    check_libc_result(libc.syncfs(file.descriptor))
     testbed.assert_head(b"new")

@@ -164,7 +164,7 @@ def test_later_close_does_not_hide_a_killed_writer(testbed):
     Job(testbed, "tmp").run_statements("fd = os.open(path, os.O_WRONLY); os.pwrite(fd, b'second', 5); os.close(fd)")
     with expect_errno(errno.EIO):
         (testbed.local / "tmp").rename(testbed.local / "model")
-    testbed.assert_head(b"", "tmp")
+    assert not any(entry["was_head"] for entry in testbed.get_log("tmp"))
 
 
 @pytest.mark.parametrize("is_crash", [False, True])
@@ -358,8 +358,11 @@ def test_killed_editor_of_a_replaced_file_leaves_a_draft(testbed):
     testbed.assert_draft(replacement, apply_delta(base))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the writer's host cannot store the discard")
-def test_rename_on_another_host_reports_a_discard_in_an_outage_of_etcd(testbed):
+IS_A_RACE = pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="the rename can precede the key")
+
+
+@pytest.mark.parametrize("waits_for_key", [pytest.param(False, marks=IS_A_RACE), True])
+def test_rename_on_another_host_reports_a_discard_in_an_outage_of_etcd(testbed, waits_for_key):
     testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
     publish_synced_file(testbed)
     job = Job(testbed).run_statements(WRITE_DELTA)
@@ -368,14 +371,15 @@ def test_rename_on_another_host_reports_a_discard_in_an_outage_of_etcd(testbed):
     for name in names:
         testbed.cluster.pause(name)
     job.exit_process()
-    wait_until(lambda: "other hosts do not know" in testbed.cluster.read_node_log(testbed.local.name), "the timeout")
+    testbed.local.wait_for_log_message("other hosts do not know")
     for name in names:
         testbed.cluster.resume(name)
+    if waits_for_key:
+        testbed.local.wait_for_log_message("other hosts now know")
     with expect_errno(errno.EIO):
         os.rename(testbed.remote / "model", testbed.remote / "moved")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the copy opens another name than the rename's")
 def test_move_over_a_symlink_does_not_copy_old_bytes(testbed):
     publish_synced_file(testbed)
     (testbed.local / "latest").symlink_to("best")

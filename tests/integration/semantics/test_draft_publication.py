@@ -13,11 +13,16 @@ import pytest
 
 from harness.cluster import wait_until
 from support.file_model import KERNEL_VERSION, Mapping, expect_errno, requires_shared_mappings
-from support.jobs import Job, sync_path
+from support.jobs import Job, sync_path, write_unpublished_file
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
 OPEN_FILE = "fd = os.open(path, os.O_RDWR | os.O_CREAT)"
 START_IDLE_CHILD = "subprocess.Popen('cat', stdin=subprocess.PIPE, pass_fds=[fd])"
+STORE_AFTER_CLOSE = (
+    "libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; size = ctypes.c_size_t(1); "
+    "address = ctypes.c_void_p(libc.mmap(None, size, 3, mmap.MAP_SHARED, fd, ctypes.c_long(0))); "
+    "os.close(fd); ctypes.memmove(address, b'B', 1); libc.munmap(address, size)"
+)
 CALL_NAMES = ["rename", "rename of the directory", "link", "fsync"]
 
 
@@ -50,7 +55,7 @@ def wait_for_drafts(testbed, draft_count):
 
 @pytest.mark.parametrize("call_name", CALL_NAMES)
 def test_open_handles_follow_a_published_draft(testbed, call_name):
-    (testbed.local / "run/tmp").write_bytes(b"body")
+    write_unpublished_file(testbed.local / "run/tmp", b"body")
     reader = testbed.open_file(testbed.local / "run/tmp", os.O_RDONLY, b"body")
     appender = Job(testbed, "run/tmp").run_statements("fd = os.open(path, os.O_WRONLY | os.O_APPEND)")
     name = publish_file(testbed.local, call_name)
@@ -62,7 +67,7 @@ def test_open_handles_follow_a_published_draft(testbed, call_name):
 
 @pytest.mark.parametrize("call_name", CALL_NAMES)
 def test_draft_of_another_host_is_not_published(testbed, call_name):
-    (testbed.local / "run/tmp").write_bytes(b"complete")
+    write_unpublished_file(testbed.local / "run/tmp", b"complete")
     wait_for_drafts(testbed, 1)
     Job(testbed, testbed.remote / "run/tmp").run_statements(f"{OPEN_FILE}; os.write(fd, b'half')").kill_process()
     wait_for_drafts(testbed, 2)
@@ -109,7 +114,7 @@ def test_writer_that_still_holds_the_file_keeps_its_changes(testbed, holder):
 @pytest.mark.parametrize("is_crash", [False, True])
 def test_draft_is_published_after_a_restart_of_the_mount(testbed, call_name, is_crash):
     testbed.use_private_mount()
-    (testbed.local / "run/tmp").write_bytes(b"complete")
+    write_unpublished_file(testbed.local / "run/tmp", b"complete")
     wait_until(lambda: testbed.local.get_counter("saved_drafts") == 1, "the draft")
     if is_crash:
         testbed.cluster.kill(testbed.local.name)
@@ -119,7 +124,7 @@ def test_draft_is_published_after_a_restart_of_the_mount(testbed, call_name, is_
 
 @pytest.mark.parametrize("call_name", CALL_NAMES)
 def test_another_host_cannot_publish_a_new_file_without_its_writes(testbed, call_name):
-    (testbed.local / "run/tmp").write_bytes(b"complete")
+    write_unpublished_file(testbed.local / "run/tmp", b"complete")
     for _ in range(2):
         with expect_errno(errno.EIO):
             publish_file(testbed.remote, call_name)
@@ -138,7 +143,7 @@ def test_another_host_gets_one_error_for_an_unsynced_overwrite(testbed, call_nam
 
 @pytest.mark.parametrize("remedy", ["truncate", "remove", "restore"])
 def test_another_host_can_end_the_error_for_a_new_file(testbed, remedy):
-    (testbed.local / "run/tmp").write_bytes(b"complete")
+    write_unpublished_file(testbed.local / "run/tmp", b"complete")
     wait_for_drafts(testbed, 1)
     if remedy == "truncate":
         (testbed.remote / "run/tmp").write_bytes(b"")
@@ -151,6 +156,7 @@ def test_another_host_can_end_the_error_for_a_new_file(testbed, remedy):
     assert [path.read_bytes() for path in (testbed.cold / "step").iterdir()] == expected
 
 
+@requires_shared_mappings
 @pytest.mark.parametrize("trigger", ["local error", "remote append", "remote truncation", "open predecessor"])
 def test_error_for_a_first_save_lasts_on_another_host(testbed, trigger):
     if trigger == "open predecessor":
@@ -165,7 +171,7 @@ def test_error_for_a_first_save_lasts_on_another_host(testbed, trigger):
         with expect_errno(errno.EIO):
             sync_path(testbed.local / "run/tmp")
     else:
-        job.run_statements("os.close(fd)")
+        job.run_statements(STORE_AFTER_CLOSE)
     if trigger == "remote append":
         with open(testbed.remote / "run/tmp", "ab") as file:
             file.write(b"footer")
@@ -207,7 +213,7 @@ def test_move_does_not_copy_a_first_save_that_is_not_published(testbed, trigger)
         if trigger == "killed writer":
             Job(testbed, "run/tmp").run_statements(f"{OPEN_FILE}; os.write(fd, b'half')").kill_process()
         else:
-            job.run_statements("os.close(fd)")
+            job.run_statements("os.close(fd)", errno.EIO)
         with expect_errno(errno.EIO):
             shutil.move(testbed.local / "run/tmp", testbed.local / "model")
     assert not (testbed.remote / "model").exists()
@@ -221,14 +227,18 @@ def test_fsync_of_a_reopened_file_reports_the_changes_that_were_closed(testbed):
 
 
 def test_closed_file_outlasts_an_outage_shorter_than_the_io_timeout(testbed):
+    with (testbed.local / "run/tmp").open("w+b") as file:
+        file.truncate(8)
+        mapping = Mapping(file.fileno(), 8)
     with testbed.stall_store("puts"):
-        (testbed.local / "run/tmp").write_bytes(b"complete")
+        with mapping:
+            mapping.store(0, b"complete")
         time.sleep(65)  # Any other draft has 60 seconds.
     testbed.assert_head(b"complete", publish_file(testbed.local, "rename"))
 
 
 def test_publication_keeps_an_mtime_that_was_set_after_the_close(testbed):
-    (testbed.local / "run/tmp").write_bytes(b"complete")
+    write_unpublished_file(testbed.local / "run/tmp", b"complete")
     wait_for_drafts(testbed, 1)
     os.utime(testbed.local / "run/tmp", (10**9, 10**9))
     name = publish_file(testbed.local, "rename")
@@ -248,7 +258,7 @@ def test_sqlite_keeps_a_transaction_whose_journal_it_does_not_sync(testbed, jour
 
 
 def test_published_draft_leaves_the_history(testbed):
-    (testbed.local / "run/tmp").write_bytes(b"complete")
+    write_unpublished_file(testbed.local / "run/tmp", b"complete")
     testbed.assert_history(b"complete", name=publish_file(testbed.local, "rename"))
     assert json.loads(testbed.cluster.run("drafts", testbed.cold / "", "--json").stdout) == []
 
@@ -256,7 +266,7 @@ def test_published_draft_leaves_the_history(testbed):
 @pytest.mark.parametrize("call_name", CALL_NAMES)
 @pytest.mark.parametrize(("mode", "contents"), [("wb", b"complete"), ("wb", b""), ("ab", b"body")])
 def test_first_save_is_not_published_after_another_host_has_changed_it(testbed, call_name, mode, contents):
-    (testbed.local / "run/tmp").write_bytes(b"half")
+    write_unpublished_file(testbed.local / "run/tmp", b"half")
     wait_for_drafts(testbed, 1)
     with (testbed.remote / "run/tmp").open(mode) as file:
         file.write(contents)
@@ -270,12 +280,20 @@ def append_and_sync(path, contents):
         os.fsync(file)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second host may be running a restarted job")
-def test_fsync_on_another_host_includes_a_closed_first_part_or_fails(testbed):
+def test_fsync_on_another_host_includes_a_closed_first_part(testbed):
     (testbed.local / "run/tmp").write_bytes(b"header,")
+    append_and_sync(testbed.remote / "run/tmp", b"shard")
+    testbed.assert_head(b"header,shard", "run/tmp")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second host may be running a restarted job")
+def test_fsync_on_another_host_includes_a_closed_edit_or_fails(testbed):
+    save_synced_file(testbed.local, b"old,")
+    with (testbed.local / "run/tmp").open("ab") as file:
+        file.write(b"header,")
     with contextlib.suppress(OSError):
         append_and_sync(testbed.remote / "run/tmp", b"shard")
-    assert (testbed.cold / "run/tmp").read_bytes() in (b"", b"header,shard")
+    assert (testbed.cold / "run/tmp").read_bytes() in (b"old,", b"old,header,shard")
 
 
 def test_job_that_resumes_a_first_save_on_another_host_gets_no_error(testbed):
@@ -298,7 +316,7 @@ def test_unsynced_close_on_an_older_base_fails_the_rename_of_another_host(testbe
 
 def test_mount_with_the_same_host_name_cannot_publish_a_new_file(testbed):
     writer, renamer = (testbed.add_host({"mount.host_name": "shared-name"}) for _ in range(2))
-    (writer / "run/tmp").write_bytes(b"body")
+    write_unpublished_file(writer / "run/tmp", b"body")
     for _ in range(2):
         with expect_errno(errno.EIO):
             publish_file(renamer, "rename")
@@ -413,20 +431,20 @@ def test_old_contents_do_not_get_the_mtime_of_a_draft(testbed):
     assert (testbed.cold / "run/tmp").stat().st_mtime != 1000
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        "touch tmp; exec 9< tmp; flock 9; echo row > tmp; cat tmp",
-        "echo header > tmp; exec 9>> tmp; flock 9; echo row >&9",
-    ],
-)
-def test_unlock_reports_closed_writes_that_it_does_not_publish(testbed, script):
+@pytest.mark.parametrize("is_first_save", [False, True])
+def test_unlock_reports_closed_writes_that_it_does_not_publish(testbed, is_first_save):
+    if is_first_save:
+        write_unpublished_file(testbed.local / "run/tmp", b"header")
+        script = "exec 9>> tmp; flock 9; echo row >&9"
+    else:
+        save_synced_file(testbed.local, b"old")
+        script = "exec 9< tmp; flock 9; echo row > tmp; cat tmp"
     subprocess.run(["bash", "-ec", f"{script}; ! flock -u 9"], cwd=testbed.local / "run", check=True)
 
 
 @pytest.mark.parametrize("call_name", ["rename", "rename of the directory", "link"])
 def test_other_host_reports_an_unsynced_close_after_the_policy_is_removed(testbed, call_name):
-    (testbed.local / "run/tmp").write_bytes(b"new")
+    write_unpublished_file(testbed.local / "run/tmp", b"new")
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=inherit")
     with expect_errno(errno.EIO):
         publish_file(testbed.remote, call_name)
@@ -434,10 +452,10 @@ def test_other_host_reports_an_unsynced_close_after_the_policy_is_removed(testbe
 
 def test_rename_over_a_directory_with_entries_publishes_no_draft(testbed):
     (testbed.local / "step/other").mkdir(parents=True)
-    (testbed.local / "run/tmp").write_bytes(b"new")
+    write_unpublished_file(testbed.local / "run/tmp", b"new")
     with expect_errno(errno.ENOTEMPTY):
         publish_file(testbed.local, "rename of the directory")
-    testbed.assert_head(b"", "run/tmp")
+    assert not any(entry["was_head"] for entry in testbed.get_log("run/tmp"))
     (testbed.local / "step/other").rmdir()
     testbed.assert_head(b"new", publish_file(testbed.local, "rename of the directory"))
 
@@ -453,8 +471,12 @@ def test_command_that_overwrites_the_unsynced_edits_of_earlier_ones_gets_no_erro
 def test_draft_of_a_removed_file_does_not_enter_the_history_of_the_next(testbed):
     path = testbed.local / "run/tmp"
     lost_count = testbed.local.get_counter("lost_drafts")
+    with path.open("w+b") as file:
+        file.truncate(7)
+        mapping = Mapping(file.fileno(), 7)
     with testbed.stall_store("puts") as wait_for_stall:
-        path.write_bytes(b"removed")
+        with mapping:
+            mapping.store(0, b"removed")
         wait_for_stall()
         path.unlink()
         path.touch()

@@ -27,7 +27,7 @@ from support.file_model import (
     repeat_in_background,
     requires_shared_mappings,
 )
-from support.jobs import Job, publish_synced_file, sync_path
+from support.jobs import Job, publish_synced_file, sync_path, write_unpublished_file
 from support.restricted_mounts import OWN_PID_NAMESPACE, make_capability_prefix, start_restricted_mount
 from support.scheduling import load_shared_cpu, requires_full_preemption, use_shared_cpu
 
@@ -505,7 +505,7 @@ def test_open_of_a_set_id_file_after_a_remote_revision_changes_no_attribute(test
 def test_open_reader_gets_the_size_of_a_published_draft(testbed, call_name):
     testbed.cluster.run("policy", "set", testbed.local / "", "commit=fsync")
     path = testbed.local / "model"
-    path.write_bytes(LINE * 100)
+    write_unpublished_file(path, LINE * 100)
     wait_until(lambda: path.stat().st_size == 0, "the discard")
     reader = testbed.open_file(path, os.O_RDONLY)
     if call_name == "fsync":
@@ -602,7 +602,7 @@ def test_publication_under_a_reader_does_not_wait_for_the_store(testbed):
     testbed.use_private_mount()
     testbed.cluster.run("policy", "set", testbed.local / "", "commit=fsync")
     path = testbed.local / "model"
-    path.write_bytes(generate_bytes(8 * MIB))
+    write_unpublished_file(path, generate_bytes(8 * MIB))
     wait_until(lambda: path.stat().st_size == 0, "the discard")
     wait_until(lambda: "draft" in testbed.cluster.run("log", path).stdout, "the draft")
     reader = testbed.open_file(path, os.O_RDONLY)

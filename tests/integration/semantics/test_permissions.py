@@ -375,7 +375,6 @@ def test_closed_mapping_of_another_user_hides_no_commit(testbed):
     assert user.call(read_beside_closed_mapping, testbed.local / "model", testbed.remote / "model") == (b"old", b"new")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the read of the mode is not part of the commit")
 def test_commit_clears_a_set_id_bit_that_is_set_while_it_runs(testbed):
     interceptor = use_intercepted_mount(testbed)
     user = UserProcess(testbed, FIRST_UID)
@@ -413,7 +412,6 @@ def test_attribute_changes_of_another_host_do_not_repeat_a_commit(testbed):
     testbed.assert_head(b"new")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the flush clears the bit, and not the write")
 def test_set_id_bit_that_follows_the_last_write_survives_the_close(testbed):
     user = UserProcess(testbed, FIRST_UID)
     create_owned_file(testbed.remote / "program", b"old", 0o777, SECOND_UID)
@@ -478,7 +476,6 @@ def test_capability_of_a_hidden_process_overrides_a_mode_that_another_host_chang
         assert subprocess.check_output([*make_capable_prefix("+dac_read_search"), "cat", path]) == b"row"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the read of the mode has a timeout of 1 s")
 def test_write_clears_a_set_id_bit_that_another_host_has_set_while_etcd_is_slow(testbed):
     interceptor = use_intercepted_mount(testbed)
     user = UserProcess(testbed, FIRST_UID)

@@ -26,7 +26,7 @@ from support.file_model import (
     run_concurrently,
 )
 from support.interceptors import use_intercepted_mount
-from support.jobs import WRITE_DELTA, Job, apply_delta, assert_unpublished, sync_path
+from support.jobs import WRITE_DELTA, Job, apply_delta, assert_unpublished, sync_path, write_unpublished_file
 from support.maintenance_support import collect_garbage
 
 DEFAULT_POLICY = {
@@ -161,14 +161,18 @@ def test_sync_unlock_and_rename_publish_with_commit_fsync(testbed, call):
     assert (testbed.remote / "model").read_bytes() == apply_delta(base)
 
 
-def test_killed_save_of_a_new_name_stays_empty_with_commit_fsync(testbed):
+def test_killed_save_of_a_new_name_is_unreadable_with_commit_fsync(testbed):
     set_policy(testbed, "commit=fsync")
     Job(testbed).run_statements("file = open(path, 'wb', 0); file.write(b'half')").kill_process()
     with expect_errno(errno.EIO):
         (testbed.local / "model").rename(testbed.local / "final")
     with expect_errno(errno.EIO):  # As the copy by which shutil.move answers that error.
         (testbed.local / "model").read_bytes()
-    assert_unpublished(testbed, b"", b"half")
+    for host in (testbed.local, testbed.cold):
+        with expect_errno(errno.EIO):
+            (host / "model").read_bytes()
+    wait_until(lambda: list(testbed.read_history()) == [b"half"], "the draft")
+    assert not testbed.get_log()[0]["was_head"]
 
 
 def test_next_save_never_joins_an_unsynced_close(testbed):
@@ -206,8 +210,8 @@ def test_rename_or_sync_after_close_publishes_only_a_new_file(testbed):
 
 def test_sync_after_close_never_publishes_over_a_later_commit(testbed):
     set_policy(testbed, "commit=fsync")
-    (testbed.local / "model").write_bytes(b"half")
-    testbed.assert_head(b"")
+    write_unpublished_file(testbed.local / "model", b"half")
+    wait_until(lambda: (testbed.local / "model").stat().st_size == 0, "the discard")
     write_synced_file(testbed.remote / "model", b"complete")
     with expect_errno(errno.EIO):
         sync_path(testbed.local / "model")

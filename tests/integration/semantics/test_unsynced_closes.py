@@ -2,11 +2,12 @@
 
 import errno
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from support.file_model import MIB, expect_errno, generate_bytes
-from support.jobs import sync_path
+from support.jobs import sync_path, write_unpublished_file
 
 
 @pytest.fixture(autouse=True)
@@ -14,19 +15,20 @@ def set_commit_policy(testbed):
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
 
 
-def test_rename_of_a_directory_publishes_the_new_files_below_it(testbed):
-    (testbed.local / "unrelated").write_bytes(b"half")
+@pytest.mark.parametrize("write_file", [Path.write_bytes, write_unpublished_file])
+def test_rename_of_a_directory_publishes_the_new_files_below_it(testbed, write_file):
+    write_unpublished_file(testbed.local / "unrelated", b"half")
     for step in range(3):
         files = {"model": generate_bytes(MIB + step), "ranks/0": b"optimizer"}
         (testbed.local / "temporary/ranks").mkdir(parents=True)
         (testbed.local / "temporary/removed").write_bytes(b"scratch")
         (testbed.local / "temporary/removed").unlink()
         for name, contents in files.items():
-            (testbed.local / "temporary" / name).write_bytes(contents)
+            write_file(testbed.local / "temporary" / name, contents)
         (testbed.local / "temporary").rename(testbed.local / f"step-{step}")
         for host in (testbed.remote, testbed.local):
             assert {name: (host / f"step-{step}" / name).read_bytes() for name in files} == files
-    assert (testbed.remote / "unrelated").read_bytes() == b""
+    assert not any(entry["was_head"] for entry in testbed.get_log("unrelated"))
 
 
 def test_hard_link_publishes_a_new_file(testbed):
@@ -62,8 +64,8 @@ def test_rename_of_a_directory_reports_its_overwritten_files_once(testbed):
 @pytest.mark.parametrize(
     ("second_step", "expected"),
     [
-        ("printf body >> temporary", b"old"),
-        ("printf body | dd of=temporary bs=1 seek=6 conv=notrunc,fsync", b"old"),
+        ("printf body >> temporary", b"headerbody"),
+        ("printf body | dd of=temporary bs=1 seek=6 conv=notrunc,fsync", b"headerbody"),
         (": > temporary && printf whole >> temporary", b"whole"),
         ("printf whole > temporary", b"whole"),
         ("printf whole | dd of=temporary conv=fsync", b"whole"),
@@ -71,6 +73,15 @@ def test_rename_of_a_directory_reports_its_overwritten_files_once(testbed):
 )
 def test_new_file_is_never_published_without_its_first_part(testbed, second_step, expected):
     script = f"printf old > model && sync model && printf header > temporary && {second_step} && mv temporary model"
-    result = subprocess.run(["sh", "-c", script], cwd=testbed.local / "", check=False)
+    subprocess.run(["sh", "-c", script], cwd=testbed.local / "", check=True)
     assert (testbed.remote / "model").read_bytes() == expected
-    assert (result.returncode == 0) == (expected == b"whole")
+
+
+@pytest.mark.parametrize(
+    "second_step", ["printf body >> temporary", "printf body | dd of=temporary seek=6 bs=1 conv=notrunc,fsync"]
+)
+def test_unpublished_first_part_fails_the_save(testbed, second_step):
+    write_unpublished_file(testbed.local / "temporary", b"header")
+    script = f"{second_step} && mv temporary model"
+    assert subprocess.run(["sh", "-c", script], cwd=testbed.local / "", check=False).returncode != 0
+    assert not (testbed.remote / "model").exists()

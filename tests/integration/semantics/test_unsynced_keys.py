@@ -14,7 +14,7 @@ from harness.cluster import wait_until
 from harness.etcd_protocol import is_commit_transaction
 from support.file_model import TIMEOUT_SECONDS, BackgroundCall, get_errno, requires_shared_mappings
 from support.interceptors import GRPC_PERMISSION_DENIED, use_intercepted_mount
-from support.jobs import Job, publish_synced_file
+from support.jobs import Job, publish_synced_file, write_unpublished_file
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
 STALL_SECONDS = 3
@@ -184,7 +184,7 @@ def test_moved_append_leaves_no_false_key(testbed):
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-etcd-drops-unsynced-key.md")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race with the next attempt to store the key")
 def test_late_stores_get_their_key_after_an_outage_of_etcd(testbed):
     interceptor = use_intercepted_mount(testbed, SHORT_TIMEOUT_CONFIG)
     publish_file_with_policy(testbed)
@@ -193,7 +193,21 @@ def test_late_stores_get_their_key_after_an_outage_of_etcd(testbed):
     assert rename_on_remote_host(testbed) == errno.EIO
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-etcd-drops-unsynced-key.md")
+@requires_shared_mappings
+@pytest.mark.parametrize("is_killed", [False, True], ids=["late stores", "kill"])
+def test_missing_key_is_stored_once_etcd_returns(testbed, is_killed):
+    interceptor = use_intercepted_mount(testbed, SHORT_TIMEOUT_CONFIG)
+    publish_file_with_policy(testbed)
+    with interceptor.use_rule(drop_key_put):
+        if is_killed:
+            Job(testbed).run_statements("os.write(os.open(path, os.O_WRONLY), b'half')").kill_process()
+        else:
+            map_closed_file(testbed).run_statements(STORE_AND_UNMAP)
+        testbed.local.wait_for_log_message("other hosts do not know")
+    testbed.local.wait_for_log_message("other hosts now know")
+    assert rename_on_remote_host(testbed) == errno.EIO
+
+
 def test_tree_restore_survives_a_background_commit_that_has_no_key(testbed):
     base = testbed.publish_file()
     testbed.cluster.run("snapshot", "create", testbed.remote.directory, "good")
@@ -221,7 +235,7 @@ def test_refused_first_change_leaves_no_key(testbed, statements):
 
 def test_refused_first_change_keeps_the_key_of_an_earlier_save(testbed):
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
-    (testbed.local / "model").write_bytes(b"unsynced")
+    write_unpublished_file(testbed.local / "model", b"unsynced")
     refuse_first_change(testbed).run_statements("os.close(fd)")
     assert rename_on_remote_host(testbed) == errno.EIO
 

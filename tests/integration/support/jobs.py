@@ -6,7 +6,7 @@ import signal
 import subprocess
 import sys
 
-from support.file_model import MIB, TIMEOUT_SECONDS, assert_same_bytes
+from support.file_model import MIB, TIMEOUT_SECONDS, Mapping, assert_same_bytes
 
 JOB_PROGRAM = """
 import ctypes, fcntl, json, mmap, os, signal, subprocess, sys, threading, time
@@ -63,6 +63,18 @@ def sync_path(path):
     """Does what `sync FILE` does."""
     with path.open("rb") as file:
         os.fsync(file.fileno())
+
+
+def write_unpublished_file(path, contents):
+    """With `commit=fsync`, leaves a first save that only a rename, a link or an fsync publishes.
+
+    Its stores follow the close, so the mount cannot know whether their process was killed.
+    """
+    with path.open("w+b") as file:
+        file.truncate(len(contents))
+        mapping = Mapping(file.fileno(), len(contents))
+    with mapping:
+        mapping.store(0, contents)
 
 
 def publish_synced_file(testbed):

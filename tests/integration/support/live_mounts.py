@@ -49,6 +49,7 @@ class Host:
         self.data_directory = Path(node["data_dir"])
         self.mountpoint = Path(node["mountpoint"])
         self.directory = self.mountpoint / directory_name
+        self._initial_log_length = len(cluster.read_node_log(self.name))  # An earlier node may have had its name.
         self._initial_stats = self.get_stats()  # Fails unless the mount is live.
 
     def __truediv__(self, name):
@@ -65,6 +66,9 @@ class Host:
     def get_counter(self, name):
         """Returns the counter's growth during this test."""
         return self.get_stats().get(name, 0) - self._initial_stats.get(name, 0)
+
+    def wait_for_log_message(self, message):
+        wait_until(lambda: message in self._cluster.read_node_log(self.name)[self._initial_log_length :], message)
 
     def get_fetched_bytes(self):
         return self.get_counter("store_received_bytes") + self.get_counter("peer_received_bytes")

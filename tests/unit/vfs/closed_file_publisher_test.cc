@@ -5,16 +5,23 @@
 namespace sparsefs::vfs {
 namespace {
 
-// The file `name` is new, has `commit=fsync`, and was written and closed without an fsync.
+// The file `name` is new, has `commit=fsync`, and has stores that followed its close, so it is unpublished.
 class ClosedFilePublisherTest : public FileCommitterTest {
  protected:
   void SetUp() override {
     unwrap(names->set_policy(metadata::kRootInodeId, {{"commit", "fsync"}}, 0, context));
     name = "new";
     inode_id = create(metadata::kRootInodeId, name).id;
-    ASSERT_TRUE(host.close_descriptor(process, open_and_write(process, 0, "save")));
+    const FileHandlePointer handle = open_and_write(process, 0, "s...");
+    host.map_file(process, handle);
+    ASSERT_TRUE(host.close_descriptor(process, handle));
+    ASSERT_TRUE(host.store_text(handle, 1, "ave"));
+    host.unmap_files(process);
     host.deliver_releases();
-    wait_until([&] { return count_revisions(/*was_head=*/false) == 1; });
+    wait_until([&] {
+      return host.get_filesystem().get_committer().is_idle() &&
+             !host.get_filesystem().get_inodes().get_file(*handle->get_node());
+    });
   }
 
   const ProcessId process = host.start_process();
@@ -38,8 +45,8 @@ TEST_F(ClosedFilePublisherTest, CloseSurvivesADiscardThatPrecedesItsAnnouncement
   wait_until([&] { return !handle->check_usable(); });
   host.deliver_releases();
   wait_until([&] { return !host.get_filesystem().get_inodes().get_file(*handle->get_node()); });
-  EXPECT_TRUE(
-      handle->get_flush_controller().announce_unsynced_close(host.make_caller(process), ProcessPhase::kRunning));
+  EXPECT_TRUE(handle->get_flush_controller().get_executor().marker.mark_closed_file(
+      host.make_caller(process), ProcessPhase::kRunning, /*may_publish=*/true, [] {}));
   EXPECT_FALSE(host.close_descriptor(process, handle));
 }
 
