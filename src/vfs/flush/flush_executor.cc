@@ -92,7 +92,8 @@ const FlushState& FlushExecutor::observe_state() {
        .name = std::move(inode_state.last_name.name),
        .commit_policy = node.get_commit_policy(),
        .may_have_cached_pages = node.get_page_cache().may_have_cached_pages(),
-       .has_lock_holder = has_lock_holder}});
+       .has_lock_holder = has_lock_holder,
+       .is_publication_due = marker.is_publication_due()}});
   return state_;
 }
 
@@ -161,6 +162,7 @@ void FlushExecutor::run_action(const actions::Action& any_action) {
       [](const ForSender&) {},
       [&](const StartCommit& action) REQUIRES(mutex) { start_commit(action); },
       [&](const ClassifyDeath& action) REQUIRES(mutex) { start_classification(action); },
+      [&](const CancelPeriodicCommit&) { start_task([this] { cancel_orphaned_periodic_flush(); }); },
       [&](const StartResolution&) { start_task([this] { resolve_failure(); }, FileTasks::Kind::kResolution); },
       [&](const DiscardChanges& action) REQUIRES(mutex) { discard_changes(action); },
       [&](const RecordFirstWrite&) {
@@ -182,6 +184,8 @@ void FlushExecutor::run_action(const actions::Action& any_action) {
       [&](const ClearExitWatches&) REQUIRES(mutex) { exit_watches.clear(); },
       [&](const SetReleaseDeadline&)
           REQUIRES(mutex) { release_deadline_ = make_deadline(shared.environment.options.resolution_timeout); },
+      [&](const ObserveBase&)
+          REQUIRES(mutex) { send_event(events::BaseObserved{shared.inodes.get_inode(node).head.revision}); },
       [&](const WakeWaiters&) { state_changed_.notify_all(); }};
   std::visit(runners, any_action);
 }
@@ -193,6 +197,18 @@ Status FlushExecutor::run_flush(Flush& flush, const Caller& caller, CutMode mode
   if (!status) spdlog::warn("flush of {} failed: {}", io.describe_file(), status.error().message);
   if (status && node.get_commit_policy() == metadata::CommitPolicy::kFsync) restore_key_of_late_stores(caller);
   return convert_io_result(status);
+}
+
+Status FlushExecutor::save_draft(Flush& flush, const Caller& caller) {
+  TRY(convert_io_result(take_cut(flush, caller, CutMode::kUseBarrier)));
+  TRY(convert_io_result(check_cut(flush, caller.stop_token)));
+  const InodeState state = shared.inodes.get_state(node);
+  Status status = flush.file->save_draft(
+      flush.cut.value(), {state.open.opened_name, state.get_authorized_permissions()}, caller.stop_token);
+  // Another host has removed the file, which on a local disk fails no close either.
+  if (status || status.error().code == ErrorCode::kStale) return {};
+  spdlog::warn("the close of {} has stored no draft: {}", io.describe_file(), status.error().message);
+  return convert_io_result(std::move(status));
 }
 
 Status FlushExecutor::take_cut(Flush& flush, const Caller& caller, CutMode mode) {
@@ -280,7 +296,7 @@ void FlushExecutor::start_background_commit(Flush flush) {
 void FlushExecutor::start_classification(const actions::ClassifyDeath& action) {
   std::vector<overlay::Edit> edits;
   if (may_abandon_changes(action.policy) && action.policy != DeathPolicy::kAbandon) {
-    edits = shared.inodes.get_file(node)->list_edits();
+    edits = shared.inodes.get_file(node)->list_edits(action.origin);
   }
   for (overlay::Edit& edit : edits) edit.is_base_cut_by_sync |= state_.killed_writers.has_sync_cut(edit.base_change);
   auto exit_watch = action.exiting_process_id ? exit_watches.at(*action.exiting_process_id) : nullptr;
@@ -320,7 +336,9 @@ void FlushExecutor::resolve_failure() {
   }
   io.replace_pages_and_size();
   const std::optional<DiscardEntry> entry = shared.discards.find_entry(get_inode_id());
-  if (entry && !entry->facts.was_written_since) marker.mark_failed_close();
+  if (!entry || entry->facts.was_written_since) return;
+  marker.mark_failed_close();
+  if (auto write = marker.take_missing_write()) shared.missing_keys.add_write(*std::move(write));
 }
 
 void FlushExecutor::discard_changes(const actions::DiscardChanges& action) {
