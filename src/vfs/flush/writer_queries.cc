@@ -90,6 +90,12 @@ bool has_active_writer(const FlushState& state, std::optional<ProcessId> process
   });
 }
 
+bool has_other_process(const FlushState& state, ProcessIdentity process) {
+  const auto is_other = [&](const ProcessRecord& other) { return compare_processes(other.process, process) == false; };
+  return std::ranges::any_of(
+      list_handles(state), [&](const HandleRecord& handle) { return std::ranges::any_of(handle.processes, is_other); });
+}
+
 std::set<ProcessId> list_active_writers(const FlushState& state) {
   std::set<ProcessId> process_ids;
   for (const HandleRecord& handle : list_handles(state)) {
@@ -275,7 +281,8 @@ ReleaseFacts get_release_facts(const FlushState& state, HandleId handle_id) {
           .has_killed_last_holder = state.is_pending(handle.killed_holder_flush),
           .has_killed_command = state.is_pending(handle.killed_command_flush),
           .may_have_missed_close = state.may_miss_close && has_unclosed_process(handle),
-          .commit_policy = state.file.commit_policy};
+          .commit_policy = state.file.commit_policy,
+          .is_publication_due = state.file.is_publication_due};
 }
 
 }  // namespace sparsefs::vfs
