@@ -59,9 +59,15 @@ Result<std::optional<ImageRoot>> put_root(etcd::KeyValueStore& etcd, const Image
   const etcd::Put put = make_image_root_put(root);
   conditions.push_back(etcd::require_mod_revision(put.key, expected_mod_revision));
   etcd::Transaction transaction{std::move(conditions), {put}};
-  if (root.image) transaction.confirmed_branch = etcd::Branch::kBoth;
+  if (root.image) transaction.confirmed_branch = etcd::Branch::kSuccess;
   const auto stored = transaction.add_get({put.key}, etcd::Branch::kBoth);
-  const auto result = TRY(etcd.execute(transaction, context));
+  auto result = TRY(etcd.execute(transaction, context));
+  if (const etcd::KeyValue* key = result.find_key(stored);
+      root.image && !result.succeeded && key != nullptr && key->value == put.value) {
+    // An earlier copy has applied. Its record is covered by one that is written together with this read.
+    transaction.confirmed_branch = etcd::Branch::kBoth;
+    result = TRY(etcd.execute(transaction, context));
+  }
   if (result.find_key(stored) == nullptr) return std::nullopt;
   return TRY(decode_image_root(*result.find_key(stored)));
 }

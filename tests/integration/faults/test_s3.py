@@ -22,8 +22,8 @@ from harness.cluster import BINARY, Cluster, format_overrides, verify_delta_cycl
 from harness.minio_server import ACCESS_KEY, SECRET_KEY
 from harness.s3_proxy import S3Proxy, format_error_document
 from support.cold_files import KIB, MIB, CounterDelta, check_range, publish_file, run_in_threads
-from support.etcd_members import run_status
 from support.maintenance_support import assert_committed, collect_garbage, get_maintenance_metric, run_fsck
+from support.s3_fixtures import list_objects_outside_log
 
 
 def run_failing_command(cluster, subcommand, config=None, **options):
@@ -119,12 +119,6 @@ def test_request_without_a_reply_ends_at_the_deadline_or_a_stop_request(start_s3
 def list_garbage(minio, prefix):
     """Returns the keys of put_garbage() that are left. The metadata log has chunks too."""
     return [key for key in minio.list_objects(f"{prefix}/chunks/") if key.endswith("-1")]
-
-
-def list_objects_outside_log(cluster, minio, prefix):
-    upload_ids = wait_until(lambda: run_status(cluster)["log"].get("upload_ids"), "a checkpoint")
-    suffixes = ("/anchor", *(f"-{upload_id}" for upload_id in upload_ids))
-    return {key: size for key, size in minio.list_objects(prefix).items() if not key.endswith(suffixes)}
 
 
 def test_sweep_pages_through_shards_and_keeps_other_objects(start_s3_cluster, minio, prefix, proxy):

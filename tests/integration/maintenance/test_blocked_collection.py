@@ -6,6 +6,7 @@ from support.backups import take_backup
 from support.cold_files import MIB, publish_file
 from support.etcd_members import run_status
 from support.maintenance_support import assert_committed, collect_garbage, replace_disks
+from support.s3_fixtures import list_objects_outside_log
 
 
 @pytest.mark.parametrize("retainer", ["head", "history", "snapshot", "backup"])
@@ -14,7 +15,7 @@ def test_newer_garbage_is_collected_beside_a_lost_tree(start_s3_cluster, minio, 
     directory = cluster.mounts[0]
     contents = publish_file(directory / "model", MIB)
     sequence = cluster.get_log(directory / "model")[0]["sequence"]
-    sizes = minio.list_objects(f"{prefix}/chunks/")
+    sizes = list_objects_outside_log(cluster, minio, f"{prefix}/chunks/")
     node_key = min(sizes, key=sizes.get)
     node = minio.send_request("GET", node_key)
     if retainer == "snapshot":

@@ -15,6 +15,7 @@ import pytest
 
 from harness.cluster import wait_until
 from harness.processes import run_command
+from support.backups import take_backup
 from support.cold_files import MIB, check_range, compute_digest, publish_file
 from support.maintenance_support import (
     collect_garbage,
@@ -157,10 +158,10 @@ def test_metadata_restore_brings_a_deleted_snapshot_back(manual_cluster):
     expected = create_tree(directory)
     cluster.run("snapshot", "create", directory, "best")
     shutil.rmtree(directory)
-    cluster.run_with_config("metadata", "backup")
+    backup_id = take_backup(cluster)
     cluster.run("snapshot", "delete", directory, "best")
     collect_garbage(cluster, "--keep", 1)
-    cluster.run_with_config("metadata", "restore", "--from-store", "--overwrite")
+    cluster.run_with_config("metadata", "restore", "--from-store", "--id", backup_id, "--overwrite")
     collect_garbage(cluster, "--keep", 1)
     directory.mkdir()
     assert describe_cold_tree(cluster, "checkpoint/.sparsefs/snapshots/best") == expected

@@ -22,13 +22,13 @@ def run_fsck(cluster):
 
 
 def measure_stored_bytes(cluster):
-    """Returns the bytes on the store nodes' disks, per copy of a cluster with three copies."""
+    """Returns the bytes on the store nodes' disks, per copy of a cluster with three copies, without the anchor."""
     if cluster.minio:
-        return sum(cluster.minio.list_objects().values())
+        return sum(size for key, size in cluster.minio.list_objects().items() if not key.endswith("/anchor"))
     total = 0
     for node in cluster.list_nodes("store"):
         for directory, _, names in os.walk(node["data_dir"]):
-            for name in names:
+            for name in set(names) - {"anchor", "anchor.written"}:
                 try:
                     total += (Path(directory) / name).stat().st_blocks * 512
                 except FileNotFoundError:

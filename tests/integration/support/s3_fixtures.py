@@ -5,7 +5,9 @@ import uuid
 import pytest
 
 from harness.minio_server import MinioServer
+from harness.processes import wait_until
 from harness.s3_proxy import S3Proxy
+from support.etcd_members import run_status
 
 
 @pytest.fixture(scope="module")
@@ -41,3 +43,9 @@ def start_s3_cluster(start_cluster, minio, prefix, proxy):
 def copy_prefix(minio, source, target):
     for key in minio.list_objects(f"{source}/"):
         minio.send_request("PUT", target + key.removeprefix(source), minio.send_request("GET", key))
+
+
+def list_objects_outside_log(cluster, minio, prefix):
+    upload_ids = wait_until(lambda: run_status(cluster)["log"].get("upload_ids"), "a checkpoint")
+    suffixes = ("/anchor", *(f"-{upload_id}" for upload_id in upload_ids))
+    return {key: size for key, size in minio.list_objects(prefix).items() if not key.endswith(suffixes)}
