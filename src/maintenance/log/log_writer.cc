@@ -121,7 +121,7 @@ Result<size_t> LogWriter::add_records(std::span<const LogRecord> records, LogSta
   LogState extended = state;
   TRY(add_to_tail(records, extended));
   while (count_fitting_records(extended.tail, kMaxTailSize) < extended.tail.size()) {
-    const Result<size_t> moved_count = add_log_segment(services_.store, extended.tail, extended, context);
+    Result<size_t> moved_count = add_log_segment(services_.store, extended.tail, extended, context);
     if (has_error_code(moved_count, ErrorCode::kNoSpace)) {
       const size_t count = count_fitting_records(records, store::kMaxAnchorSize - encode_log_state(state).size());
       if (count == 0) return moved_count;
