@@ -7,13 +7,14 @@
 #include "maintenance/recovery/stored_backup.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
+#include "store/anchor/node_anchor.h"
 
 namespace sparsefs::maintenance {
 namespace {
 
 using Kind = RestoreOutcome::Kind;
 
-// A file restores without the chunk store too.
+// A file is restored as a copy, or below format version 5, without the chunk store too.
 constexpr Duration kOptionalStoreTimeout = std::chrono::seconds(20);
 
 etcd::EtcdOptions make_restorer_options(etcd::EtcdOptions options) {
@@ -73,11 +74,25 @@ class MetadataRestore {
     if (!(store && store->has_log) && !TRY(has_log_format(backup))) {
       return restore_from_catalog(environment_, etcd_, request);
     }
+    // Nodes that run without reporting to this etcd use another one. Otherwise a rollback may be meant.
+    if (!store && !environment_.store.s3 && !TRY(has_running_node(backup))) {
+      return make_error(store.error().code, "nothing was restored, because {}", store.error().message);
+    }
     if (!store && environment_.store.s3) spdlog::warn("the bucket was not checked: {}", store.error().message);
     return restore_copy(std::move(backup), request.overwrite);
   }
 
  private:
+  Result<bool> has_running_node(const metadata::BackupContents& backup) {
+    const auto key = std::ranges::find(backup.keys, metadata::keys::kStorePlacement, &etcd::Put::key);
+    if (key == backup.keys.end()) return false;
+    const auto map = TRY(store::PlacementMap::parse(key->value));
+    const auto anchor = store::open_node_anchor(
+        environment_.http, map, [&](const CallContext&) -> Result<store::PlacementMap> { return map; },
+        environment_.store.parity_fragments);
+    return anchor->read_surviving_value(contexts_.make_context()).has_value();
+  }
+
   Result<RestoreOutcome> restore_copy(metadata::BackupContents backup, bool overwrite) {
     TRY(adopt_placement_map(environment_.http, etcd_, backup, contexts_.make_context()));
     // At an earlier version, this etcd would confirm commits that the log lacks.

@@ -21,7 +21,7 @@ from support.etcd_members import (
 )
 from support.file_model import BackgroundCall
 
-KEY = encode(b"sparsefs/test-value")
+KEY = encode(b"sparsefs-test-value")  # A recovery would drop a key under sparsefs/ that is not in the log.
 VALUE = b"original value"
 ENTRY_KEY = b"sparsefs/entry/0000000000000001/file"
 CORRUPT_KEY = ENTRY_KEY[:-1] + b"d"

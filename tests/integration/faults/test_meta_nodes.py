@@ -186,7 +186,12 @@ def test_backup_restores_files_and_history_after_all_metadata_is_lost(start_memb
     cluster.down()
     replace_disk(cluster, "meta-0")
     cluster.restart("meta-0")
+    if not cluster.minio:
+        assert "start the store nodes" in cluster.run_with_config("metadata", "restore", backup, check=False).stderr
+        cluster.restart("store-0")
     cluster.run_with_config("metadata", "restore", backup)
+    if cluster.minio:
+        cluster.run_with_config("metadata", "claim-bucket")
     cluster.up()
     assert cluster.get_log(path) == history
     with path.open("ab") as file:

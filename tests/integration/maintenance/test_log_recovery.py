@@ -23,7 +23,7 @@ from support.backups import (
     take_backup,
 )
 from support.cold_files import MIB, publish_file
-from support.etcd_members import replace_disk, request_recovery, run_status
+from support.etcd_members import Etcd, replace_disk, request_recovery, run_status
 from support.file_model import get_errno
 from support.live_mounts import call_in_process
 from support.maintenance_support import assert_committed, collect_garbage, get_maintenance_metric, run_fsck
@@ -184,10 +184,11 @@ def test_second_recovery_has_every_commit_of_the_first_which_then_confirms_none(
 
 def test_old_etcd_disk_neither_collects_nor_saves_and_recovery_brings_back_later_commits(cluster, tmp_path):
     old_disk = copy_etcd_disk(cluster, "meta-0", tmp_path / "etcd")
+    Etcd(cluster).append_log_entries("meta-0", 200)  # More than the old disk gains before the first call.
     backup_contents = publish_file(cluster.mounts[0] / "model", 2 * MIB)
     backup_id = take_backup(cluster)
     contents = publish_file(cluster.mounts[0] / "model", MIB)
-    wait_until(lambda: run_status(cluster)["is_fully_redundant"], "the last copy of each chunk")
+    wait_until(lambda: run_status(cluster)["problems"] == [], "the last copy of each chunk")
     objects = list_stored_objects(cluster)
     start_from_disk(cluster, old_disk)
     assert get_errno(os.stat, cluster.mounts[0] / "model") == errno.EIO
