@@ -38,3 +38,4 @@ that says what it counts:
 `flush_rules_test.cc` has a table of event sequences. `flush_rules_property_test.cc` runs random interleavings of requests and tasks on one thread, so a seed
 replays. It checks that only an `fsync` commits abandoned changes, that no discard overlaps a flush or a write, that a discard revokes every handle with lost
 changes, that the discard log knows of every uncommitted change, that no change is left over at the end, and that a saved and loaded state behaves as the original.
+Three planted defects each failed it: a close that commits abandoned changes, a discard during a write, and a write that a flush overtakes and nothing records again.
