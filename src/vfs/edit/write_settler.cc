@@ -57,7 +57,7 @@ Status flush_local_files(const EditCall& call, const std::set<InodeId>& ids) {
   };
   TRY(check_discards());
   TRY(call.mount.pool.run_parallel(nodes.size(), kEditConcurrency, [&](size_t index) -> Status {
-    TRY(committer.settle_failed_changes(*nodes[index], std::nullopt, call.make_context()));
+    TRY(committer.discard_failed_changes(*nodes[index], std::nullopt, call.make_context()));
     return committer.flush_node(*nodes[index], call.caller);
   }));
   return check_discards();

@@ -42,10 +42,10 @@ ClosedFilePublisher::ClosedFilePublisher(const Environment& environment, InodeTa
       file_locks_(file_locks),
       copy_guard_(copy_guard) {}
 
-Status ClosedFilePublisher::settle_open_file(KernelInode& node, FirstSaveAction action, const Caller& caller) {
+Status ClosedFilePublisher::prepare_open_file(KernelInode& node, FirstSaveAction action, const Caller& caller) {
   const Inode inode = inodes_.get_inode(node);
   do {
-    TRY(record_result(inode, CommitKind::kClose, caller, committer_.settle_published_file(node, action, caller)));
+    TRY(record_result(inode, CommitKind::kClose, caller, committer_.prepare_publication(node, action, caller)));
   } while (TRY(wait_for_first_save(node, caller)));
   const auto file = inodes_.get_file(node);
   const overlay::FileState state = file ? file->get_state() : overlay::FileState();
@@ -89,7 +89,7 @@ Status ClosedFilePublisher::publish_file(const Inode& inode, CommitKind kind, co
     return {};
   }
   if (kind != CommitKind::kSync) copy_guard_.clear_refusals(caller.thread_id);
-  TRY(record_result(inode, kind, caller, settle_discard(inode, kind, caller)));
+  TRY(record_result(inode, kind, caller, publish_or_report_discard(inode, kind, caller)));
   // With another policy, an fsync that has nothing to commit must not depend on etcd.
   const bool ignores_other_hosts = kind == CommitKind::kSync && inode.policy.commit != CommitPolicy::kFsync;
   if (ignores_other_hosts || has_local_changes(inode.id)) return {};
@@ -104,7 +104,7 @@ Status ClosedFilePublisher::publish_directory(InodeId directory_id, const Caller
     if (node->is_virtual() || !committer_.may_need_discard(*node)) continue;
     const InodeState state = inodes_.get_state(*node);
     if (!TRY(filter.contains_file(state.inode.id, state.last_name.parent, make_context(caller)))) continue;
-    TRY(settle_open_file(*node, FirstSaveAction::kDiscard, caller));
+    TRY(prepare_open_file(*node, FirstSaveAction::kDiscard, caller));
   }
   TRY(convert_io_result(committer_.get_discards().move_to_replacements(std::nullopt, make_context(caller))));
   Status status;
@@ -115,7 +115,7 @@ Status ClosedFilePublisher::publish_directory(InodeId directory_id, const Caller
       committer_.get_discards().remove_entry(file_id);
       continue;
     }
-    Status file_status = settle_discard(TRY(inode), CommitKind::kClose, caller);
+    Status file_status = publish_or_report_discard(TRY(inode), CommitKind::kClose, caller);
     if (!file_status) status = record_result(*inode, CommitKind::kClose, caller, std::move(file_status));
   }
   std::vector<UnsyncedWrite> writes =
@@ -128,7 +128,7 @@ Status ClosedFilePublisher::publish_directory(InodeId directory_id, const Caller
 // A first save is published with the stored mtime, and the head of a file with `ranges_after_sync` is that save.
 Status ClosedFilePublisher::check_explicit_mtime(KernelInode& node, Timestamp mtime) {
   if (node.is_virtual()) return {};
-  if (inodes_.get_inode(node).head.revision.size > 0) committer_.settle_unsynced_close(node);
+  if (inodes_.get_inode(node).head.revision.size > 0) committer_.wait_for_unsynced_discard(node);
   const Inode inode = inodes_.get_inode(node);
   const std::optional<DiscardEntry> entry = committer_.get_discards().find_entry(inode.id);
   if (!entry || !entry->facts.is_unsynced_close || entry->facts.was_written_since || entry->facts.has_empty_base ||
@@ -141,7 +141,7 @@ Status ClosedFilePublisher::check_explicit_mtime(KernelInode& node, Timestamp mt
                     "inode {} was closed without an fsync, so the mtime would describe its old contents", inode.id);
 }
 
-Status ClosedFilePublisher::settle_discard(const Inode& inode, CommitKind kind, const Caller& caller) {
+Status ClosedFilePublisher::publish_or_report_discard(const Inode& inode, CommitKind kind, const Caller& caller) {
   const InodeId inode_id = inode.id;
   DiscardTable& discards = committer_.get_discards();
   std::optional<DiscardEntry> entry = discards.find_entry(inode_id);

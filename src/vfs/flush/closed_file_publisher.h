@@ -16,8 +16,8 @@ class ClosedFilePublisher {
   ClosedFilePublisher(const Environment& environment, InodeTable& inodes, FileCommitter& committer,
                       CommitRouter& commits, FileLocks& file_locks, CopyFallbackGuard& copy_guard);
 
-  // Must precede publish_file() for a rename or a link of an open file. See FileCommitter::settle_published_file().
-  Status settle_open_file(KernelInode& node, FirstSaveAction action, const Caller& caller);
+  // Must precede publish_file() for a rename or a link of an open file. See FileCommitter::prepare_publication().
+  Status prepare_open_file(KernelInode& node, FirstSaveAction action, const Caller& caller);
   // `kind` is that of the commit which publishes a draft.
   Status publish_file(const Inode& inode, metadata::CommitKind kind, const Caller& caller);
   // Does that for each file below the directory, with one error for all.
@@ -32,7 +32,7 @@ class ClosedFilePublisher {
   Result<std::vector<metadata::UnsyncedWrite>> confirm_files(const UnsyncedWriteLister& list_writes,
                                                              const Caller& caller);
   // Publishes the draft of this host, or reports its discard.
-  Status settle_discard(const Inode& inode, metadata::CommitKind kind, const Caller& caller);
+  Status publish_or_report_discard(const Inode& inode, metadata::CommitKind kind, const Caller& caller);
   // Whether this host's first save still belongs to the file, which it does not after a truncation to 0 on another
   // host. Fails if another host has unpublished writes beside it.
   Result<bool> is_only_save(const Inode& inode, const DiscardEntry& entry, const Caller& caller);

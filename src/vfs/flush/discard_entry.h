@@ -13,8 +13,8 @@ struct DiscardEntry {
   ProcessTime death_time;  // Of the writer's death, or of its close.
   DiscardFacts facts;      // Without those of the caller.
   Timestamp mtime;
-  uint64_t close_number = 0;      // Tells the discards of one file apart.
-  std::set<ProcessId> survivors;  // The writers that started before `death_time`, or at an unknown time.
+  uint64_t close_number = 0;              // Tells the discards of one file apart.
+  std::set<ProcessId> remaining_writers;  // The writers that started before `death_time`, or at an unknown time.
   metadata::InodeId directory_id = 0;
   // If `facts.has_saved_draft`. 0 in an entry of release 0.3.0, which means the newest draft of this host.
   etcd::Sequence draft_sequence = 0;

@@ -20,7 +20,7 @@ class DiscardLog {
     Timestamp change_time;
   };
   struct Record {
-    std::optional<DiscardEntry> entry;  // `survivors` and `close_number` are not stored.
+    std::optional<DiscardEntry> entry;  // `remaining_writers` and `close_number` are not stored.
     // Present while the file has uncommitted changes: the ID of its directory.
     std::optional<metadata::InodeId> dirty_directory_id;
     bool is_journal = false;  // Of a dirty file. See DiscardRecorder::is_database_journal().

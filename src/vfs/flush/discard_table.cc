@@ -14,7 +14,7 @@ constexpr size_t kMaxClosedRangeCount = 64;     // Of DiscardEntry::closed_range
 
 DiscardFacts get_caller_facts(const DiscardEntry& entry, ProcessId process_id) {
   DiscardFacts facts = entry.facts;
-  facts.caller_started_after_death = !entry.survivors.contains(process_id);
+  facts.caller_started_after_death = !entry.remaining_writers.contains(process_id);
   facts.caller_has_seen_failure = entry.informed_processes.contains(process_id);
   return facts;
 }
@@ -39,7 +39,7 @@ DiscardEntry merge_entries(const DiscardEntry& earlier, DiscardEntry later) {
   std::erase_if(later.informed_processes,
                 [&](ProcessId process_id) { return must_report_discard(get_caller_facts(earlier, process_id)); });
   later.death_time = std::max(later.death_time, earlier.death_time);
-  later.survivors = earlier.survivors;
+  later.remaining_writers = earlier.remaining_writers;
   later.ranges_after_sync.clear();
   merge_closed_changes(earlier, later);
   later.facts = merge_discard_facts(earlier.facts, later.facts);
@@ -262,10 +262,10 @@ void DiscardTable::record_writer(InodeId inode_id, ProcessId process_id) {
   const std::optional<ProcessTime> start_time = processes_.get_start_time(process_id);
   update_entry(inode_id, [&](DiscardEntry& entry) {
     if (start_time && *start_time > entry.death_time) {
-      entry.survivors.erase(process_id);  // The ID was reused.
+      entry.remaining_writers.erase(process_id);  // The ID was reused.
       entry.informed_processes.erase(process_id);
     } else {
-      entry.survivors.insert(process_id);
+      entry.remaining_writers.insert(process_id);
     }
     return false;
   });
@@ -275,7 +275,7 @@ void DiscardTable::record_lock_holder(InodeId inode_id, ThreadId thread_id, Proc
   if (!has_entry(inode_id)) return;
   const ProcessId process_id = processes_.get_process_status(thread_id).id;
   update_entry(inode_id, [&](DiscardEntry& entry) {
-    if (grant_time >= entry.death_time && entry.survivors.contains(process_id))
+    if (grant_time >= entry.death_time && entry.remaining_writers.contains(process_id))
       entry.later_lock_holders.insert(process_id);
     return false;
   });

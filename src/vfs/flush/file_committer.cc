@@ -17,8 +17,8 @@ Status make_unknown_closer_error(const Caller& caller) {
 FileCommitter::FileCommitter(const Environment& environment, InodeTable& inodes)
     : processes_(environment.services.processes), shared_{environment, inodes} {}
 
-Status FileCommitter::settle_failed_changes(KernelInode& node, std::optional<ThreadId> opener_id,
-                                            const CallContext& context) {
+Status FileCommitter::discard_failed_changes(KernelInode& node, std::optional<ThreadId> opener_id,
+                                             const CallContext& context) {
   const auto controller = find_controller(node);
   return controller ? controller->discard_failed_changes(opener_id, context) : Status{};
 }
@@ -35,16 +35,16 @@ Status FileCommitter::detect_unsynced_close(KernelInode& node, FirstSaveAction a
 
 // The last RELEASE may be on its way. The timeout is short, because a flush that delays the discard may need the
 // caller's inode lock.
-Status FileCommitter::settle_published_file(KernelInode& node, FirstSaveAction action, const Caller& caller) {
+Status FileCommitter::prepare_publication(KernelInode& node, FirstSaveAction action, const Caller& caller) {
   const Environment& environment = shared_.environment;
   if (const auto controller = find_controller(node)) controller->remove_key_of_refused_change(caller);
   TRY(check_abandoned_changes(node, caller));
   TRY(detect_unsynced_close(node, action));
   const CallContext context = environment.contexts.make_caller_context(caller.stop_token);
-  return settle_failed_changes(node, std::nullopt, context.with_timeout(environment.options.resolution_timeout));
+  return discard_failed_changes(node, std::nullopt, context.with_timeout(environment.options.resolution_timeout));
 }
 
-void FileCommitter::settle_unsynced_close(KernelInode& node) {
+void FileCommitter::wait_for_unsynced_discard(KernelInode& node) {
   if (const auto controller = find_controller(node)) controller->wait_for_unsynced_discard();
 }
 

@@ -19,22 +19,22 @@ class FileCommitter {
   // Discards the changes that a killed writer or a failed close left, so that an open does not join them. Fails if that
   // outlasts `context`. Does nothing if the process of the thread `opener_id` has unsynced changes among them.
   // Without an opener, the caller may hold the inode lock, so a page invalidation that outlasts `context` is no error.
-  Status settle_failed_changes(KernelInode& node, std::optional<ThreadId> opener_id, const CallContext& context)
+  Status discard_failed_changes(KernelInode& node, std::optional<ThreadId> opener_id, const CallContext& context)
       EXCLUDES(mutex_);
   // Waits, for draft_wait_timeout at most, until the discarded changes of `node` are in its history.
   void wait_for_drafts(KernelInode& node) { shared_.drafts.wait_for_file(shared_.inodes.get_inode(node).id); }
   // Fails if `node` has abandoned changes that a process which certainly holds the file could still sync.
   Status check_abandoned_changes(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
-  // With `commit=fsync`, the next settle_failed_changes() discards the changes if only inheritors hold them. Fails if
+  // With `commit=fsync`, the next discard_failed_changes() discards the changes if only inheritors hold them. Fails if
   // that is unknown.
   Status detect_unsynced_close(KernelInode& node, FirstSaveAction action) EXCLUDES(mutex_);
   // Must precede a rename or a link of `node`. Fails with kIo if a holder could still sync its abandoned changes, and
   // otherwise discards the changes that no writer will flush. The caller may hold the kernel's inode and directory
   // locks, so it waits for resolution_timeout at most.
-  Status settle_published_file(KernelInode& node, FirstSaveAction action, const Caller& caller) EXCLUDES(mutex_);
+  Status prepare_publication(KernelInode& node, FirstSaveAction action, const Caller& caller) EXCLUDES(mutex_);
   // Waits, for resolution_timeout at most, for the discard that the last close of a file with `commit=fsync` begins.
-  void settle_unsynced_close(KernelInode& node) EXCLUDES(mutex_);
-  // False if settle_published_file() would do nothing. Does not wait.
+  void wait_for_unsynced_discard(KernelInode& node) EXCLUDES(mutex_);
+  // False if prepare_publication() would do nothing. Does not wait.
   bool may_need_discard(KernelInode& node) EXCLUDES(mutex_);
   // Whether the release of the last writable handle has begun the commit of a first save (first_save.h).
   bool is_publishing_first_save(KernelInode& node) EXCLUDES(mutex_);
