@@ -63,4 +63,5 @@ An exception that closes half a first save publishes it, as on a local disk. In 
 
 - `stat` gives an unpublished file the size 0, so `tar` and `rsync`, which read no byte of it, copy an empty file.
 - A crash between `close` and RELEASE leaves a draft, and a file that gives `EIO` until `restore`.
+- If an idle child still holds a repeated first save, a link or the rename of its directory discards it with `EIO`. Only the draft of an empty file is published then.
 - Below format version 5 nothing is published by a close. Its draft is stored, and reads give `EIO`.

@@ -88,7 +88,8 @@ ProcessSearch plan_dying_writer_search(const FlushState& state, bool includes_lo
 
 std::optional<ProcessSearch> plan_holder_search(const FlushState& state, bool keeps_first_save) {
   const overlay::FileState& contents = state.file.contents;
-  const bool is_kept = contents.committed_size == 0 && (keeps_first_save || contents.size == 0);
+  const bool is_first_save = contents.committed_size == 0 || state.file.is_publication_due;
+  const bool is_kept = (keeps_first_save && is_first_save) || (contents.committed_size == 0 && contents.size == 0);
   if (state.writers.handles.empty() || state.has_failure() || !contents.is_dirty || is_kept) return std::nullopt;
   const auto is_positioned = [](const HandleRecord& handle) { return !handle.observed.is_appending; };
   return list_possible_holders(state).transform([&](std::set<ProcessId> process_ids) {

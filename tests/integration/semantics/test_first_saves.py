@@ -219,3 +219,13 @@ def test_save_directly_after_a_close_is_a_first_save_too(testbed):
     script = "for i in $(seq 40); do printf first > tmp; printf second > tmp; mv tmp $i; done"
     subprocess.run(["sh", "-ec", script], cwd=testbed.local / "run", check=True)
     assert {path.read_bytes() for path in (testbed.remote / "run").iterdir()} == {b"second"}
+
+
+def test_rename_publishes_a_repeated_save_beside_an_idle_child(testbed):
+    (testbed.local / "tmp").write_bytes(b"half")
+    Job(testbed, "tmp").run_statements(
+        f"{OPEN_FILE}; child = subprocess.Popen('cat', stdin=subprocess.PIPE, pass_fds=[fd]); "
+        "os.write(fd, b'complete'); os.close(fd)"
+    )
+    (testbed.local / "tmp").rename(testbed.local / "model")
+    testbed.assert_head(b"complete")
