@@ -24,6 +24,8 @@ class Overlay {
   // A file that has failed permanently keeps its staged bytes.
   bool drain_staging() EXCLUDES(mutex_);
 
+  ChunkReferenceTable& get_references() { return resources_.references; }
+
   // For OpenFile.
   std::shared_ptr<WritePipeline> create_pipeline(const CommittedBase& base, CommitFunction commit) EXCLUDES(mutex_);
   StagingArea& get_staging() const { return *staging_; }

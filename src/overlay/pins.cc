@@ -27,6 +27,11 @@ Result<format::UploadId> LazyUploadPin::get_upload_id(metadata::Session& session
   return pin_.load()->get_upload_id();
 }
 
+bool LazyUploadPin::try_set_reference_pin(const std::shared_ptr<metadata::BasePin>& pin) {
+  std::shared_ptr<metadata::BasePin> previous;
+  return reference_pin_.compare_exchange_strong(previous, pin) || previous == pin;
+}
+
 void LazyUploadPin::set_composed_tree(ComposedTree tree) {
   composed_tree_ = std::make_shared<const ComposedTree>(std::move(tree));
 }
@@ -60,6 +65,9 @@ std::vector<std::shared_ptr<metadata::UploadPin>> PinSet::list_upload_pins() con
 std::vector<std::shared_ptr<metadata::BasePin>> PinSet::list_revision_pins() const {
   std::vector<std::shared_ptr<metadata::BasePin>> pins(revisions.size());
   std::ranges::transform(revisions, pins.begin(), &PinnedRevision::pin);
+  for (const auto& upload : uploads) {
+    if (auto pin = upload->find_reference_pin()) append_missing(pins, {std::move(pin)});
+  }
   return pins;
 }
 

@@ -26,6 +26,10 @@ class LazyUploadPin {
   // Returns null if nothing was uploaded under this pin.
   std::shared_ptr<metadata::UploadPin> find_pin() const { return pin_; }
 
+  // Adds the pin of a revision whose chunks replace uploads. Fails if it has another such pin.
+  bool try_set_reference_pin(const std::shared_ptr<metadata::BasePin>& pin);
+  std::shared_ptr<metadata::BasePin> find_reference_pin() const { return reference_pin_; }
+
   // The new nodes of `tree` are durable under this pin. The chunks of its edits need not be.
   void set_composed_tree(ComposedTree tree);
   // Returns the result of that tree if it was composed from the same arguments.
@@ -37,6 +41,7 @@ class LazyUploadPin {
 
   TimedMutex mutex_;  // Held while the pin is created.
   std::atomic<std::shared_ptr<metadata::UploadPin>> pin_;
+  std::atomic<std::shared_ptr<metadata::BasePin>> reference_pin_;
   std::atomic<std::shared_ptr<const ComposedTree>> composed_tree_;
 };
 

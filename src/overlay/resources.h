@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/thread_pool.h"
+#include "overlay/chunk_references.h"
 #include "overlay/memory_budget.h"
 
 namespace sparsefs::overlay {
@@ -15,6 +16,7 @@ struct OverlayResources {
   const OverlayOptions options;
   const OverlayServices services;
   MemoryBudget budget;
+  ChunkReferenceTable references;
   // Tree nodes have their own threads, so that a commit does not queue behind the data of later epochs.
   ThreadPool tree_pool{"tree", kTreeThreadCount};
   ThreadPool upload_pool;

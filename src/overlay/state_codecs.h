@@ -51,7 +51,10 @@ inline void StateCodec<overlay::LayerStack>::transfer(StateArchive& archive, ove
 // Not carried: composed_tree_ only saves a put.
 template <>
 struct StateCodec<overlay::LazyUploadPin> {
-  static void transfer(StateArchive& archive, overlay::LazyUploadPin& self) { TRANSFER_MEMBER(pin_); }
+  static void transfer(StateArchive& archive, overlay::LazyUploadPin& self) {
+    TRANSFER_MEMBER(pin_);
+    TRANSFER_MEMBER(reference_pin_);
+  }
 };
 
 template <>

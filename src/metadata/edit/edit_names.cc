@@ -30,6 +30,10 @@ std::optional<Origin> find_origin(const Inode& inode) {
   return Origin{*inode_id, *sequence};
 }
 
+std::optional<InodeId> find_reference_directory(const Inode& inode) {
+  return find_number(inode, kReferenceAttribute, 0);
+}
+
 std::string format_edit_name(InodeId id) { return std::format("{}{:016x}", kEditNamePrefix, id); }
 
 EntryName make_result_name(InodeId id, InodeId result_id) { return {id, std::format("result-{:016x}", result_id)}; }

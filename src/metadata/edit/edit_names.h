@@ -19,6 +19,8 @@ inline constexpr std::string_view kPreviousName = "previous";
 // Extended attributes that only the mount can read or set.
 // Marks a cloned file of a working copy, and the directory of a part. A cloned directory has its source's own policy.
 inline constexpr const char* kWorkingCopyAttribute = "system.sparsefs.working_copy";
+// Of a file or directory in a working copy, also a new one: the directory whose files may have the same chunks.
+inline constexpr const char* kReferenceAttribute = "system.sparsefs.reference";
 // Of a clone: its Origin.
 inline constexpr const char* kOriginAttribute = "system.sparsefs.origin";
 // Of a directory that has replaced another: the ID of the edit that retains that one.
@@ -33,6 +35,8 @@ struct Origin {
 };
 std::string encode_origin(const Origin& origin);
 std::optional<Origin> find_origin(const Inode& inode);
+
+std::optional<InodeId> find_reference_directory(const Inode& inode);
 
 // Nobody reads such a file before its edit ends, and its extents tell what the edit has changed.
 inline bool is_working_copy(const Inode& inode) { return inode.extended_attributes.contains(kWorkingCopyAttribute); }

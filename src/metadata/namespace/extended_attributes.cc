@@ -14,9 +14,10 @@ Status apply_extended_attribute_change(ExtendedAttributes& attributes, const Ext
   }
   size_t total_size = change.name.size() + change.value->size();
   for (const auto& [name, value] : attributes) {
-    if (name != change.name) total_size += name.size() + value.size();
+    if (name != change.name && name.starts_with(kUserAttributePrefix)) total_size += name.size() + value.size();
   }
-  if (total_size > kMaxExtendedAttributesSize) {
+  // Those of the mount are short, and must take no space from a user.
+  if (change.name.starts_with(kUserAttributePrefix) && total_size > kMaxExtendedAttributesSize) {
     return make_error(ErrorCode::kNoSpace, "extended attributes of {} bytes exceed the limit of {}", total_size,
                       kMaxExtendedAttributesSize);
   }

@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "base/thread_pool.h"
 #include "etcd/compaction_retry.h"
+#include "metadata/edit/edit_names.h"
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "metadata/history/history.h"
@@ -66,6 +67,10 @@ Result<Inode> plan_create(NamespaceTransaction& transaction, const EntryName& na
               .mtime = now,
               .symlink_target = prototype.symlink_target};
   inode.policy = compute_inherited_policy(inode, parent.policy);
+  if (const auto reference = parent.extended_attributes.find(kReferenceAttribute);
+      reference != parent.extended_attributes.end()) {
+    inode.extended_attributes.insert(*reference);
+  }
   if ((parent.mode & S_ISGID) != 0) inode.gid = parent.gid;
   if (S_ISDIR(inode.mode)) {
     inode.mode |= parent.mode & S_ISGID;

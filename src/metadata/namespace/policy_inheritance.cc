@@ -135,7 +135,9 @@ Policy compute_inherited_policy(const Inode& inode, const Policy& parent_policy)
 bool inherit_policy(NamespaceTransaction& transaction, Inode& inode, const Policy& parent_policy) {
   const Policy policy = compute_inherited_policy(inode, parent_policy);
   if (std::exchange(inode.policy, policy) == policy) return false;
-  if (S_ISREG(inode.mode)) inode.extended_attributes.erase(kWorkingCopyAttribute);  // It has left its edit.
+  // It may have left an edit.
+  inode.extended_attributes.erase(kReferenceAttribute);
+  if (S_ISREG(inode.mode)) inode.extended_attributes.erase(kWorkingCopyAttribute);
   if (S_ISDIR(inode.mode)) transaction.add_write(etcd::Put{keys::format_policy_update(inode.id)});
   return true;
 }

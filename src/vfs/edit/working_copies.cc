@@ -26,7 +26,8 @@ metadata::Policy make_working_policy(const metadata::Policy& target_policy) {
   return policy;
 }
 
-void add_working_attributes(Inode& inode) {
+void add_working_attributes(Inode& inode, InodeId reference_id) {
+  inode.extended_attributes[metadata::kReferenceAttribute] = std::format("{:016x}", reference_id);
   inode.extended_attributes.erase(metadata::kPreviousAttribute);
   if (S_ISREG(inode.mode)) inode.extended_attributes[kWorkingCopyAttribute] = "";
   if (!S_ISDIR(inode.mode)) return;
@@ -150,7 +151,8 @@ Status create_working_copies(const EditCall& call, const std::optional<TreeState
   const Inode parent = TRY(call.directory_tree.get_inode(edit.target.parent, call.make_context()));
   TreeState part = tree.value_or(TreeState());
   for (TreeEntry& entry : part.entries) {
-    add_working_attributes(entry.inode);
+    const InodeId parent_id = &entry == &part.entries.front() ? edit.id : part.entries[entry.parent_index].inode.id;
+    add_working_attributes(entry.inode, S_ISDIR(entry.inode.mode) ? entry.inode.id : parent_id);
     ++entry.parent_index;
   }
   std::vector<CloneRequest> requests;
@@ -166,7 +168,12 @@ Status create_working_copies(const EditCall& call, const std::optional<TreeState
       requests.back().tree.entries.front().inode.uid = 0;
     }
   }
-  part.entries.insert(part.entries.begin(), {.inode = make_part_directory(call, parent)});
+  Inode directory = make_part_directory(call, parent);
+  // The directory of the edit has the base of a file.
+  if (tree)
+    directory.extended_attributes.insert(
+        *part.entries.front().inode.extended_attributes.find(metadata::kReferenceAttribute));
+  part.entries.insert(part.entries.begin(), {.inode = directory});
   for (uint64_t index = 0; index < edit.part_count; ++index) {
     requests.push_back({part, {edit.id, std::to_string(index)}, {}, edit.get_part_id(index)});
   }
@@ -194,6 +201,7 @@ void remove_working_attributes(TreeState& tree) {
   for (TreeEntry& entry : tree.entries) {
     Inode& inode = entry.inode;
     inode.extended_attributes.erase(metadata::kPreviousAttribute);
+    inode.extended_attributes.erase(metadata::kReferenceAttribute);
     const auto marker = inode.extended_attributes.extract(kWorkingCopyAttribute);
     if (!marker || !S_ISDIR(inode.mode)) continue;
     const auto values = nlohmann::json::parse(marker.mapped(), nullptr, false);

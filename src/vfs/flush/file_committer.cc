@@ -133,7 +133,7 @@ void FileCommitter::add_handle(const FileHandlePointer& handle) {
     handle->set_flush_controller(std::move(controller));
   }
   handle->get_flush_controller().add_handle(handle);
-  // A commit in the middle of a rewrite would drop the base, whose chunks need not be sent again.
+  // Nobody waits for the rows of a working copy, and a commit in the middle of a chunk prevents its reuse.
   if (node->get_commit_policy() == metadata::CommitPolicy::kAlways &&
       !metadata::is_working_copy(shared_.inodes.get_inode(*node))) {
     periodic_commits_.add_file(handle->get_flush_controller().shared_from_this());

@@ -131,14 +131,26 @@ def test_snapshots_stay_with_the_path_and_can_be_restored_in_one_step(testbed, t
         testbed.cluster.run("snapshot", "delete", directory, name)
 
 
-def test_rewritten_shards_send_only_their_changed_chunks(testbed):
+def write_by_rename(directory, files):
+    for name, contents in files.items():
+        (directory / "temporary").write_bytes(contents)
+        (directory / "temporary").replace(directory / name)
+
+
+def write_into_new_directory(directory, files):
+    shutil.rmtree(directory)
+    write_tree(directory, files)
+
+
+@pytest.mark.parametrize("save", [write_tree, write_by_rename, write_into_new_directory])
+def test_rewritten_shards_send_only_their_changed_chunks(testbed, save):
     files = {f"shard{index}": generate_bytes(8 * MIB) for index in range(3)}
     write_tree(testbed.remote / "tree", files)
     files["shard1"] = b"changed" + files["shard1"][7:]
     with sparsefs.edit(testbed.local / "tree") as copy:
-        write_tree(copy, files)
-    assert read_tree(testbed.cold / "tree") == files
+        save(copy, files)
     assert testbed.local.get_counter("uploaded_bytes") == 4 * MIB
+    assert read_tree(testbed.cold / "tree") == files
 
 
 def test_writer_that_outlives_the_edit_cannot_change_the_directory(testbed, tree):

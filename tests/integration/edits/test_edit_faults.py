@@ -205,6 +205,22 @@ def test_collection_removes_abandoned_working_copies_and_keeps_live_ones(testbed
     testbed.assert_history(base, patch_bytes(base, (0, b"live")))
 
 
+def test_reused_chunks_outlive_their_original_and_a_handover(testbed):
+    testbed.use_private_mount()
+    contents = os.urandom(32 * MIB)
+    write_tree(testbed.remote / "tree", {"shard": contents})
+    with sparsefs.edit(testbed.local / "tree", replace=True) as copy:
+        with open(copy / "temporary", "wb", buffering=0) as file:
+            file.write(contents)
+            wait_until(lambda: testbed.local.get_counter("unchanged_bytes") == len(contents), "the reuse of all chunks")
+            testbed.cluster.restart(testbed.local.name)
+            for path in [copy / "shard", testbed.remote / "tree/shard"]:
+                path.unlink()
+            assert all(entry.size == 0 for entry in sparsefs.log(copy / "temporary"))
+            testbed.cluster.run_with_config("gc")
+    testbed.assert_head(contents, "tree/temporary")
+
+
 def test_maintenance_removes_the_edits_of_a_fenced_host_and_superseded_states(start_cluster):
     cluster = start_cluster(meta=1, config={"maintenance.interval": "200ms", "maintenance.fence_timeout": "15s"})
     tree = cluster.mounts[1] / "tree"

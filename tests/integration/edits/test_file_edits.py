@@ -10,7 +10,6 @@ import sys
 import pytest
 
 import sparsefs
-from harness.cluster import wait_until
 from support.edits import PausedEdit, patch_bytes, run_edit, run_python_edit, write_at
 from support.file_model import MIB, expect_errno, generate_bytes
 
@@ -184,19 +183,16 @@ def test_edit_needs_no_fsync_under_any_policy(testbed, policy):
         assert str(shown[key]) == value
 
 
-def test_slow_rewrite_sends_only_the_changed_chunks(testbed):
-    base = testbed.publish_file(size=32 * MIB)
-    expected = patch_bytes(base, (30 * MIB, b"changed"))
-    testbed.use_private_mount()
-    with sparsefs.edit(testbed.local / "model") as copy, open(copy, "wb", buffering=0) as file:
-        file.write(expected[: 16 * MIB])
-        # A plain file with commit=always is committed in that time.
-        with open(copy.with_name("log"), "wb", buffering=0) as log:
-            log.write(b"row")
-            wait_until(lambda: sparsefs.log(log.name), "a periodic commit")
-        file.write(expected[16 * MIB :])
+@pytest.mark.parametrize("name", ["model", "temporary"])
+def test_rewrite_by_several_commits_sends_only_the_changed_chunks(testbed, name):
+    expected = patch_bytes(testbed.publish_file(size=32 * MIB), (30 * MIB, b"changed"))
+    with sparsefs.edit(testbed.local / "model") as copy:
+        for mode, half in [("wb", expected[: 16 * MIB]), ("ab", expected[16 * MIB :])]:
+            with open(copy.with_name(name), mode) as file:
+                file.write(half)
+        copy.with_name(name).replace(copy)
+    assert testbed.local.get_counter("uploaded_bytes") == 4 * MIB
     testbed.assert_head(expected)
-    assert testbed.local.get_counter("unchanged_bytes") == 28 * MIB
 
 
 @pytest.mark.parametrize(
