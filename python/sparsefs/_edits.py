@@ -107,7 +107,8 @@ def merge(target: StrPath, clones: Iterable[StrPath], *, replace: bool = False) 
     Raises ConflictError if two of them change one byte differently, or if the head has moved and `replace` is not set.
     """
     names_by_directory: dict[Path, list[str]] = {}
-    for path in (Path(os.path.realpath(os.fsdecode(clone))) for clone in clones):
+    # The mount looks the names up in parallel.
+    for path in (Path(os.fsdecode(clone)) for clone in clones):
         names_by_directory.setdefault(path.parent, []).append(_encode_name(path))
     if not names_by_directory:
         raise ValueError("clones is empty")

@@ -88,9 +88,10 @@ Status EditClient::start_from(const std::filesystem::path& source) const {
 Status EditClient::start_merge(std::span<const std::string> clones) const {
   TRY(send_query(lease_, {{"action", "start"}, {"part_count", 0}}));
   std::map<std::filesystem::path, std::vector<std::string>> names_by_directory;
-  for (const std::string& clone : clones) {
-    const std::filesystem::path path = TRY(resolve_path(clone));
-    names_by_directory[path.parent_path()].push_back(etcd::encode_base64(path.filename().string()));
+  // The mount looks the names up in parallel.
+  for (const std::filesystem::path path : clones) {
+    names_by_directory[path.has_parent_path() ? path.parent_path() : "."].push_back(
+        etcd::encode_base64(path.filename().string()));
   }
   for (const auto& [directory, names] : names_by_directory) {
     for (const auto batch : names | std::views::chunk(kNamesPerQuery)) {
