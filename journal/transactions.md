@@ -68,4 +68,8 @@ would make every range look changed.
 
 ## Measured
 
-FIGURES
+The [figures](../docs/transactions.md#costs) meet the targets, 0.3 s for the aged file and 5 s for 600 parts. That file is synthetic: it has
+the tree of an aged one, and repeats 32 MiB of data. Before the names were looked up in parallel the merge took 6.0 and 6.6 s,
+at a load average of 171 against 147. A second `save_pretrained` of a sharded 66 MiB model with one changed weight sent 3.1 MiB.
+
+All 19 programs of `test_edit_programs.py` leave the old contents when they are interrupted, and the new ones when they finish.
