@@ -9,9 +9,7 @@ All shards change in one step, and only the chunks that differ from the previous
 import sys
 from typing import Any
 
-import torch
-import torch.distributed
-import torch.distributed.checkpoint
+import torch.distributed.checkpoint  # type: ignore[import-not-found]
 
 import sparsefs
 
