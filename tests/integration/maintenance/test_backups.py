@@ -126,7 +126,8 @@ def test_emptied_store_node_no_longer_blocks_the_mounts_of_a_new_filesystem(star
     wait_until(lambda: get_lookup_error(cluster.mounts[0] / "absent") == errno.EIO, "the suspension of the mount")
     shutil.rmtree(directories[1])
     cluster.restart("store-1")
-    wait_until(lambda: cluster.run_with_config("fsck", check=False).returncode == 0, "the deletion of the offer")
+    fsck = ["fsck", "--set=store.parity_fragments=0"]  # `format` has stored the log's checkpoint with that code.
+    wait_until(lambda: cluster.run_with_config(*fsck, check=False).returncode == 0, "the deletion of the offer")
     assert_committed(cluster, "model", publish_file(cluster.mounts[0] / "model", MIB))
 
 
