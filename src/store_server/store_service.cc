@@ -14,6 +14,8 @@ constexpr uint64_t kMaintenanceRequestSize = 8 * kMiB;
 constexpr size_t kMaintenanceConcurrency = 6;
 constexpr size_t kVerifyConcurrency = 2;
 constexpr uint64_t kMaxUnadmittedBodySize = 8 * kKiB;
+constexpr uint64_t kLogSpaceDivisor = 32;
+constexpr uint64_t kMaxLogSpace = kGiB;
 constexpr uint64_t kNearlyFullDivisor = 10;  // A node is nearly full with less than capacity / divisor available.
 constexpr size_t kMaxMaintenanceQueueLength = 16;
 constexpr size_t kThreadsPerQueue = 32;
@@ -124,7 +126,11 @@ void StoreService::refresh_state() {
 store::NodeStatus StoreService::get_status() const {
   // The version is read first: a drain is over only if the count is from after puts were refused.
   const uint64_t version = applied_version_;
-  const DiskUsage usage = disk_.get_usage();
+  DiskUsage usage = disk_.get_usage();
+  // Hosts never see this part of the disk, so that the metadata log can still confirm a removal in a full store.
+  const uint64_t log_bytes = std::min(usage.capacity_bytes / kLogSpaceDivisor, kMaxLogSpace);
+  usage.capacity_bytes -= log_bytes;
+  usage.available_bytes -= std::min(log_bytes, usage.available_bytes);
   const uint64_t reserve_bytes = std::min(rebuild_reserve_bytes_.load(), usage.available_bytes);
   return {version,
           usage.capacity_bytes - reserve_bytes,
@@ -150,10 +156,9 @@ store::NodeStatus StoreService::get_status() const {
 
 uint64_t StoreService::get_max_used_bytes(const net::HttpHeaders& put_headers) const {
   if (put_headers.contains(store::kKeepReserveHeader)) return unreserved_capacity_;
-  const uint64_t reserve_bytes = rebuild_reserve_bytes_;
-  if (reserve_bytes == 0 || put_headers.contains(store::kUseReserveHeader)) return UINT64_MAX;
   const uint64_t capacity = disk_capacity_;
-  return capacity - std::min(capacity, reserve_bytes);
+  if (capacity == 0 || put_headers.contains(store::kUseReserveHeader)) return UINT64_MAX;
+  return capacity - std::min(capacity, rebuild_reserve_bytes_.load());
 }
 
 Status StoreService::check_disk(store::Operation operation) const {

@@ -6,8 +6,10 @@
 
 #include "base/metrics.h"
 #include "metadata/log_keys.h"
+#include "metadata/session/host_fencing.h"
 #include "net/http_server.h"
 #include "net/socket.h"
+#include "store/cluster/cluster_store.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -16,7 +18,7 @@ constexpr Duration kPollInterval = std::chrono::seconds(1);
 constexpr Duration kStartPollInterval{250};
 constexpr Duration kRequestTimeout = std::chrono::seconds(10);
 // An idle writer learns only from a read of the anchor that a restore has sealed the log.
-constexpr Duration kReloadInterval = std::chrono::seconds(10);
+constexpr Duration kReloadInterval = std::chrono::seconds(5);
 constexpr Duration kExpiryInterval{50};
 constexpr size_t kMaxWaitingRequestCount = 65536;
 constexpr uint64_t kMaxRequestSize = 256;
@@ -162,11 +164,24 @@ class ServiceRole {
     return {};
   }
 
+  // A rise of store.parity_fragments restarts the hosts and maintenance, but no metadata node.
+  Status adopt_parity_of_hosts(store::ChunkStore& store, const CallContext& context) {
+    auto* nodes = dynamic_cast<store::ClusterStore*>(&store);
+    if (nodes == nullptr) return {};
+    uint64_t parity_count = 0;
+    for (const metadata::HostRegistration& host : TRY(metadata::list_hosts(etcd_, context))) {
+      parity_count = std::max(parity_count, host.parity_count.value_or(0));
+    }
+    nodes->set_min_parity_count(std::min<uint64_t>(parity_count, store::kMaxParityFragments));
+    return {};
+  }
+
   Status append_records(const CallContext& context) {
     LogWriter& writer = *TRY(log_.open_writer(context));
     if (SteadyClock::now() >= reload_time_) {
       const Result<LogState> state = writer.reload_state(context);
       if (!has_error_code(state, ErrorCode::kNotFound)) TRY(state);
+      TRY(adopt_parity_of_hosts(writer.get_services().store, context));
       reload_time_ = make_deadline(kReloadInterval);
     }
     // A service in a full store still confirms what fits.

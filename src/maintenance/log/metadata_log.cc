@@ -5,6 +5,7 @@
 #include "metadata/format_version.h"
 #include "metadata/log_keys.h"
 #include "net/retry.h"
+#include "store/cluster/cluster_store.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -90,7 +91,12 @@ Result<LogWriter*> MetadataLog::open_writer(const CallContext& context) {
   auto ownership = TRY(open_mutex_.lock(context));
   const TimedMutexLock lock(open_mutex_, std::move(ownership));
   if (owned_writer_) return owned_writer_.get();
-  if (shared_store_ == nullptr) own_store_ = TRY(store::open_chunk_store(store_options_, http_, etcd_, context));
+  if (shared_store_ == nullptr || !store_options_.s3) {
+    store::StoreOptions options = store_options_;
+    options.keeps_connections_open = false;
+    own_store_ = TRY(store::open_chunk_store(options, http_, etcd_, context));
+    if (auto* nodes = dynamic_cast<store::ClusterStore*>(own_store_.get())) nodes->use_reserve();
+  }
   anchor_ = TRY(store::open_anchor(store_options_, http_, etcd_, context));
   owned_writer_ = std::make_unique<LogWriter>(LogServices{etcd_, own_store_ ? *own_store_ : *shared_store_, *anchor_});
   return writer_ = owned_writer_.get();

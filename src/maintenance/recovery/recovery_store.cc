@@ -73,7 +73,9 @@ Result<RecoveryStore> open_nodes(const store::StoreOptions& options, net::HttpCl
   etcd::Transaction read;
   const auto copies = read.add_get(etcd::make_prefix_get(std::string(keys::kBackupCopies)));
   const bool has_node_keys = TRY(etcd.execute(read, context)).get_count(copies) > 0;
-  return RecoveryStore{std::make_unique<store::ClusterStore>(http, etcd, map, options.get_scheme()),
+  auto store = std::make_unique<store::ClusterStore>(http, etcd, map, options.get_scheme());
+  store->use_reserve();
+  return RecoveryStore{std::move(store),
                        store::open_node_anchor(
                            http, map, [map](const CallContext&) { return map; }, options.parity_fragments),
                        {keys::kStorePlacement, map.serialize()},

@@ -23,7 +23,7 @@ NodeRequest ChunkPut::make_request(const PutPlanner::Action& action) const {
   const auto& [payload, checksums] = chunk_.fragments[action.index];
   net::HttpBody record = payload.get_parts();
   record.push_back(build_trailer({planner_.layout(), action.index}, chunk_.block_hashes, checksums));
-  return {action.node, Operation::kPut, std::move(record)};
+  return {action.node, Operation::kPut, std::move(record), 0, nullptr, headers_};
 }
 
 Status ChunkPut::describe_failure(const RequestGroup& group) const {

@@ -17,6 +17,7 @@ class ChunkPut {
   // Sends the fragments that are still missing. Fails with kUnavailable if another round may succeed.
   Status run_round(RequestGroup& group);
   void exclude_full_nodes() { planner_.exclude_full_nodes(); }
+  void use_reserve() { headers_[kUseReserveHeader] = "1"; }
   bool is_fully_redundant() const { return planner_.is_fully_redundant(); }
 
  private:
@@ -26,6 +27,7 @@ class ChunkPut {
   NodeClient& client_;
   EncodedChunk& chunk_;
   PutPlanner planner_;
+  net::HttpHeaders headers_;
 };
 
 }  // namespace sparsefs::store

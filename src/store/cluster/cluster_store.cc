@@ -90,7 +90,9 @@ Status ClusterStore::put(format::UploadId upload_id, const format::VerifiedBlock
 Status ClusterStore::put_fragments(const format::ChunkKey& key, EncodedChunk& chunk, bool requires_full_redundancy,
                                    const CallContext& context) {
   const ScopedTimer timer(get_store_metrics().put_seconds);
-  const ChunkLayout layout{{key, static_cast<uint32_t>(chunk.data.size())}, write_scheme_};
+  const ErasureScheme scheme{write_scheme_.data_fragments,
+                             std::max(write_scheme_.parity_fragments, min_parity_count_.load())};
+  const ChunkLayout layout{{key, static_cast<uint32_t>(chunk.data.size())}, scheme};
   if (placement_.get_map()->count_active_nodes() < layout.count_fragments()) {
     // The cluster may still be starting. If the refresh fails, the cached map is the best there is.
     std::ignore = placement_.refresh(1s, context.with_timeout(500ms));
@@ -99,11 +101,12 @@ Status ClusterStore::put_fragments(const format::ChunkKey& key, EncodedChunk& ch
   std::optional<ChunkPut>
       put;  // Created inside the window, which bounds the memory of parity that is not computed yet.
   net::Backoff backoff;
-  bool excludes_full_nodes = space_survey_.was_uneven(context);
+  bool excludes_full_nodes = !uses_reserve_ && space_survey_.was_uneven(context);
   for (int round = 0;; ++round) {
     bool is_fully_redundant = false;
     Status status = run_round(put_window_, size, round, context, [&](RequestGroup& group) -> Status {
       if (!put) put.emplace(client_, client_.clock(), layout, chunk);
+      if (uses_reserve_) put->use_reserve();
       if (excludes_full_nodes) put->exclude_full_nodes();
       TRY(put->run_round(group));
       is_fully_redundant = requires_full_redundancy && put->is_fully_redundant();

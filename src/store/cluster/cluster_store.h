@@ -19,6 +19,10 @@ class ClusterStore final : public StoreBackend {
 
   // For a client that is idle between bursts of requests. Call it before any other method.
   void keep_connections_open() { connection_warmer_.emplace(client_); }
+  // Lets puts take the space that nodes refuse to hosts. For the metadata log and its recovery.
+  void use_reserve() { uses_reserve_ = true; }
+  // Gives later puts at least this many parity fragments, whatever the scheme of the constructor.
+  void set_min_parity_count(uint8_t count) { min_parity_count_ = count; }
 
   Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) override;
   std::unique_ptr<PreparedChunk> prepare_chunk(const BufferList& data) override;
@@ -50,6 +54,8 @@ class ClusterStore final : public StoreBackend {
                    const std::function<Status(RequestGroup&)>& transfer);
 
   const ErasureScheme write_scheme_;
+  std::atomic<bool> uses_reserve_ = false;
+  std::atomic<uint8_t> min_parity_count_ = 0;
   SchemePredictor scheme_predictor_;
   PlacementCache placement_;
   NodeClient client_;

@@ -51,17 +51,23 @@ def save_file(path, data):
         os.fsync(file.fileno())
 
 
+def fill_store(directory, file_size):
+    for index in range(1000):
+        save_file(directory / f"filler-{file_size}-{index}", os.urandom(file_size))
+
+
 def assert_save_fails(path):
     with pytest.raises(OSError, match=os.strerror(errno.EIO)):
         save_file(path, b"must not be confirmed")
 
 
-def recover_and_compare(cluster, expected_files):
+def recover_and_compare(cluster, expected_files, can_save=True):
     cluster.run_with_config("metadata", "restore", "--from-store", "--overwrite")
     with cluster.open_cold_mount() as mount:
         for name, data in expected_files.items():
             assert (mount / name).read_bytes() == data, name
-        save_file(mount / "after the recovery", b"contents")
+        if can_save:
+            save_file(mount / "after the recovery", b"contents")
     cluster.run_with_config("fsck")
 
 
@@ -241,3 +247,34 @@ def test_log_stays_bounded_without_a_log_service_or_maintenance(start_logged_clu
     cluster.send_signal("meta-0", signal.SIGCONT)
     cluster.run_with_config("gc")
     recover_and_compare(cluster, {"file": b"last"})
+
+
+def test_full_store_confirms_more_renames_than_the_anchor_holds(start_cluster):
+    config = CONFIG | {"store_node.capacity": "64MiB", "mount.io_timeout": "30s"}
+    cluster = start_cluster(meta=1, mounts=1, maintenance=0, config=config, backend="nodes")
+    mount = cluster.mounts[0]
+    save_file(mount / "0", b"contents")
+    os.setxattr(mount / "0", "user.filler", os.urandom(4000))  # Each rename then has a record of 6 KiB.
+    for size in (4 << 20, 256 << 10, 16 << 10):
+        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+            fill_store(mount, size)
+    for index in range(60):
+        os.rename(mount / str(index), mount / str(index + 1))
+    recover_and_compare(cluster, {"60": b"contents"}, can_save=False)
+
+
+def test_log_follows_a_rise_of_the_parity_without_a_restart_of_its_service(start_cluster):
+    cluster = start_cluster(meta=1, mounts=1, maintenance=0, config={"store.parity_fragments": 0}, backend="nodes")
+    cluster.restart("mount-0", config={"store.parity_fragments": 2}, is_cold=True)
+    directory = cluster.mounts[0]
+    initial_count = cluster.get_metric("meta-0", "log_checkpoints_total")
+
+    def is_log_redundant():
+        for _ in range(50):
+            os.setxattr(directory, "user.filler", os.urandom(4000))
+        return (
+            cluster.get_metric("meta-0", "log_checkpoints_total") > initial_count
+            and cluster.run_with_config("fsck", "--set=store.parity_fragments=2", check=False).returncode == 0
+        )
+
+    wait_until(is_log_redundant, "a log with two parity fragments", timeout=60)
