@@ -23,6 +23,10 @@ inline constexpr const char* kAnchorPrepared = "sparsefs-log-prepared";
 // has. Before format version 5 it makes no request, and gives 0.
 Result<etcd::Sequence> confirm_updates(etcd::KeyValueStore& etcd, const CallContext& context);
 
+// Call it after the chunk store has shown a log. Refuses an etcd that is below format version 5, which has therefore
+// started from a disk from before the log, and would confirm commits without it.
+Status refuse_etcd_without_log(etcd::KeyValueStore& etcd, const CallContext& context);
+
 // Fails with kConflict if a log writer has found that etcd lacks confirmed updates.
 Status check_no_log_refusal(etcd::KeyValueStore& etcd, const CallContext& context);
 

@@ -9,6 +9,7 @@
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
+#include "metadata/log_keys.h"
 #include "store/cluster/protocol.h"
 #include "store_server/preallocated_file.h"
 
@@ -163,6 +164,9 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
                         context));
       return true;
     }
+  }
+  if (record_ && record_->has_log && etcd_.get_format_version() < etcd::kMinLogFormatVersion) {
+    TRY(metadata::refuse_etcd_without_log(unbound_etcd_, context));
   }
   if (const etcd::KeyValue* key = state.find_key(import_key)) {
     if (changed_map != nullptr) TRY(restore_lost_members(*changed_map, context));

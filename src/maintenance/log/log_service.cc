@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/metrics.h"
+#include "metadata/keys.h"
 #include "metadata/log_keys.h"
 #include "net/http_server.h"
 #include "net/socket.h"
@@ -134,7 +135,10 @@ class ServiceRole {
   // Returns whether this service is the primary.
   Result<bool> run_pass(const CallContext& context) {
     std::vector<std::string> addresses = TRY(list_log_services(etcd_, context));
-    if (etcd_.get_format_version() < etcd::kMinLogFormatVersion) return false;
+    if (etcd_.get_format_version() < etcd::kMinLogFormatVersion) {
+      TRY(check_for_later_log(context));
+      return false;
+    }
     const auto own_entry = std::ranges::find(addresses, address_);
     if (own_entry == addresses.end() || !has_announced_) {
       // This is also the check of an etcd that has just started.
@@ -155,6 +159,14 @@ class ServiceRole {
 
  private:
   static std::string format_key(const std::string& address) { return metadata::keys::kLogServices + address; }
+
+  // Store nodes make this check themselves. The etcd of a metadata node starts with this process.
+  Status check_for_later_log(const CallContext& context) {
+    if (SteadyClock::now() < later_log_check_time_ || !TRY(etcd_.get(metadata::keys::kFormat, context))) return {};
+    later_log_check_time_ = make_deadline(kReloadInterval);
+    Status status = log_.check_no_log(context);
+    return has_error_code(status, ErrorCode::kStale) ? metadata::refuse_etcd_without_log(etcd_, context) : status;
+  }
 
   Status watch_service(const std::string& address, const CallContext& context) {
     if (http_.send(address, {"GET", kPingTarget}, context.with_timeout(kLogServiceTimeout))) return {};
@@ -180,6 +192,7 @@ class ServiceRole {
   MetadataLog& log_;
   bool has_announced_ = false;
   Deadline reload_time_;
+  Deadline later_log_check_time_;
 };
 
 }  // namespace

@@ -27,6 +27,7 @@ def test_node_catches_up_on_a_missed_sweep_without_another_collection(start_clus
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a tmpfs needs root")
+@pytest.mark.format_4
 def test_node_with_no_free_block_updates_its_list_of_backups(start_cluster, tmp_path):
     cluster = start_cluster(stores=1, meta=1, mounts=1, maintenance=0)
     directory = Path(cluster.get_node("store-0")["data_dir"])

@@ -18,6 +18,7 @@ from support.backups import (
     list_backups,
     list_stored_objects,
     lose_etcd_disks,
+    read_recovery_record,
     restore_metadata,
     start_from_disk,
     take_backup,
@@ -25,6 +26,7 @@ from support.backups import (
 from support.cold_files import MIB, publish_file
 from support.etcd_members import Etcd, replace_disk, request_recovery, run_status
 from support.file_model import get_errno
+from support.format_4 import hold_format_4
 from support.live_mounts import call_in_process
 from support.maintenance_support import assert_committed, collect_garbage, get_maintenance_metric, run_fsck
 
@@ -204,6 +206,24 @@ def test_old_etcd_disk_neither_collects_nor_saves_and_recovery_brings_back_later
     assert_committed(cluster, "model", contents)
     restore_metadata(cluster, "--from-store", "--id", backup_id, "--overwrite")
     assert_committed(cluster, "model", backup_contents)
+
+
+def test_etcd_disk_from_before_the_log_is_refused_and_recovered(cluster, tmp_path):
+    with hold_format_4(cluster, cluster.minio) as remove_old_mount:
+        early_contents = publish_file(cluster.mounts[0] / "early", MIB)
+        old_disk = copy_etcd_disk(cluster, "meta-0", tmp_path / "etcd")
+        remove_old_mount()
+    cluster.restart("mount-0", is_cold=True)  # Raises the format version.
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    wait_until(lambda: run_status(cluster)["log"]["has_checkpoint"], "the first checkpoint")
+    for name in [] if cluster.minio else ["store-0"]:
+        wait_until(lambda name=name: "has_log" in read_recovery_record(cluster, name), "the node's record of the log")
+    start_from_disk(cluster, old_disk)
+    wait_until(lambda: "before the metadata log" in str(run_status(cluster)["problems"]), "the refusal")
+    wait_until(lambda: get_errno(os.listdir, cluster.mounts[0]) == errno.EIO, "the suspension of the mount")
+    restore_metadata(cluster, "--from-store", "--overwrite")
+    assert_committed(cluster, "early", early_contents)
+    assert_committed(cluster, "model", contents)
 
 
 def test_recovery_of_a_working_cluster_needs_overwrite_and_undoes_nothing(cluster):

@@ -14,7 +14,10 @@ OLD_HOST = {"format_version": 4, "name": "old", "peer_address": "", "role": "mou
 
 @contextlib.contextmanager
 def hold_format_4(cluster, minio):
-    """Erases the running cluster and formats it again. `minio` has its bucket, if any."""
+    """Erases the running cluster and formats it again. `minio` has its bucket, if any.
+
+    Yields a function that removes the older mount.
+    """
     cluster.down()
     for node in cluster.list_nodes():
         shutil.rmtree(node["data_dir"], ignore_errors=True)
@@ -35,13 +38,19 @@ def hold_format_4(cluster, minio):
 
     thread = threading.Thread(target=send_heartbeats)
     thread.start()
+
+    def remove_old_mount():
+        stop_event.set()
+        thread.join()
+        etcd.call_until_success("meta-0", "kv/deleterange", key=encode(OLD_HOST_KEY))
+
     try:
         if names["store"]:
             cluster.restart(*names["store"])
         cluster.run_with_config("format")
         cluster.up()
         assert json.loads(cluster.run_with_config("status", "--json", check=False).stdout)["format"]["version"] == 4
-        yield
+        yield remove_old_mount
     finally:
         stop_event.set()
         thread.join()
