@@ -55,6 +55,13 @@ that is not behind.
 - A store node that had joined in the last second was missing after a recovery, since nobody waits for a change of the membership. Waiting was
   rejected: the anchor's majority can depend on that very node. The node now writes its later map back.
 - `format` beside one store node could not store its checkpoint with three copies. It now waits for as many nodes as a chunk has fragments.
+- A mount showed the files of an old etcd disk until its next check of the log's refusal. A client now rejects a reply whose sequence is below one that it has
+  seen. A mount that has seen no later sequence can still read old files for about 5 s.
+- A disk from before the log is at format version 4, where nothing consulted the anchor, so it confirmed saves. A language model that tested the change found that. Store nodes,
+  and on S3 the log services, now refuse it, within about 5 s.
+- A backup file that was restored while every store node was down gave a cluster that confirmed nothing. That restore is now refused.
+- The history checker first reported 10 violations in 5 recoveries. All came from updates that were visible but unconfirmed: no flush that had succeeded was
+  among them. Making every read wait for the log would remove them, at a cost on each open; it was not built. The checker's rules now allow exactly that case.
 
 ## What stays for format version 4
 

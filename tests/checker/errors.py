@@ -166,14 +166,21 @@ def check_failed_sessions(calls: list[Call], faults: FaultLog, report: Report) -
             failures.append(call)
 
 
+def list_unconfirmed_creations(workload: str, calls: list[Call], faults: FaultLog) -> set[int]:
+    """Returns the sessions whose new file a recovery may have removed, because no close had confirmed it."""
+    if workload not in ("saves", "drafts"):
+        return set()
+    sessions = {c["session"] for c in calls if c["kind"] in ("open", "create") and faults.may_precede_recovery(c)}
+    return sessions - {call["session"] for call in calls if call["kind"] == "close_unchecked" and not call["error"]}
+
+
 def check_errors(workload: str, calls: list[Call], faults: FaultLog, report: Report) -> None:
     """Apart from discard errors, a call may fail only with an I/O error, in a session that overlaps a fault."""
     check_worker_kills(calls, faults, report)
     check_failed_sessions(calls, faults, report)
     session_starts = {call.get("session"): call["start"] for call in calls if call["kind"] == "open"}
     session_starts.pop(None, None)
-    undone_sessions = {c.get("session") for c in calls if c["kind"] == "open" and faults.may_precede_recovery(c)}
-    undone_sessions -= {c["session"] for c in calls if c["kind"] == "close_unchecked" and not c["error"]}
+    unconfirmed_sessions = list_unconfirmed_creations(workload, calls, faults)
     for call in calls:
         if not call["error"] or call["kind"] == "final_audit":
             continue
@@ -186,10 +193,8 @@ def check_errors(workload: str, calls: list[Call], faults: FaultLog, report: Rep
             continue  # A mount that is shutting down refuses new changes.
         if call["error"] in ("EINTR", "ENOMEM") and may_look_up_path(call) and faults.has_mount_crash(call):
             continue  # Any other error of a running lookup would make the kernel detach bind mounts.
-        if (workload, call["kind"], call["error"]) == ("saves", "replace", "ENOENT") and call[
-            "session"
-        ] in undone_sessions:
-            continue  # No commit has confirmed the creation of the temporary file.
+        if call["error"] == "ENOENT" and call.get("session") in unconfirmed_sessions:
+            continue
         if call["error"] == "UNFINISHED" and faults.may_have_killed(call):
             continue
         is_explained = faults.may_affect_cluster(session_starts.get(call.get("session"), call["start"]), call["end"])

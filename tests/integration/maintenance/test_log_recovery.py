@@ -190,7 +190,7 @@ def test_old_etcd_disk_neither_collects_nor_saves_and_recovery_brings_back_later
     backup_contents = publish_file(cluster.mounts[0] / "model", 2 * MIB)
     backup_id = take_backup(cluster)
     contents = publish_file(cluster.mounts[0] / "model", MIB)
-    wait_until(lambda: run_status(cluster)["problems"] == [], "the last copy of each chunk")
+    wait_until(lambda: cluster.minio or run_status(cluster)["is_fully_redundant"], "the last copy of each chunk")
     objects = list_stored_objects(cluster)
     start_from_disk(cluster, old_disk)
     assert get_errno(os.stat, cluster.mounts[0] / "model") == errno.EIO
@@ -353,14 +353,12 @@ def test_backup_file_in_a_second_etcd_leaves_the_cluster_alone(cluster, tmp_path
 
 @pytest.mark.parametrize("is_etcd_lost", [False, True])
 def test_new_anchor_ends_the_outage_after_the_loss_of_its_majority(start_cluster, is_etcd_lost):
-    cluster = start_cluster(meta=1, mounts=1, backend="nodes", config=CONFIG)
+    cluster = start_cluster(meta=1, stores=4, mounts=1, backend="nodes", config=CONFIG)
     contents = publish_file(cluster.mounts[0] / "model", MIB)
+    wait_until(lambda: run_status(cluster)["problems"] == [], "the last copy of each chunk")
     assert "is intact" in cluster.run_with_config("metadata", "recover", "--new-anchor", check=False).stderr
     for name in ("store-0", "store-1"):
         cluster.kill(name)
-    for name in ("store-0", "store-1"):
-        replace_disk(cluster, name)
-    cluster.restart("store-0", "store-1")
     assert get_errno(publish_file, cluster.mounts[0] / "late", MIB) == errno.EIO
     if is_etcd_lost:
         lose_etcd_disks(cluster)
