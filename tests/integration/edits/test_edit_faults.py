@@ -108,9 +108,11 @@ def test_edit_applies_once_if_every_first_reply_is_lost_and_every_request_arrive
     forwards = {}
 
     def lose_first_reply(body, forward):
-        if not changes_inode(body) or body in forwards:
+        # Each copy of a transaction ends with a log record of its own.
+        request = body.partition(base64.b64encode(b"sparsefs-log"))[0]
+        if not changes_inode(body) or request in forwards:
             return forward()
-        forwards[body] = forward
+        forwards[request] = forward
         forward()
         return None
 

@@ -250,7 +250,7 @@ def test_log_stays_bounded_without_a_log_service_or_maintenance(start_logged_clu
 
 
 def test_full_store_confirms_more_renames_than_the_anchor_holds(start_cluster):
-    config = CONFIG | {"store_node.capacity": "64MiB", "mount.io_timeout": "30s"}
+    config = CONFIG | {"store_node.capacity": "64MiB"}
     cluster = start_cluster(meta=1, mounts=1, maintenance=0, config=config, backend="nodes")
     mount = cluster.mounts[0]
     save_file(mount / "0", b"contents")

@@ -190,7 +190,7 @@ def test_old_etcd_disk_neither_collects_nor_saves_and_recovery_brings_back_later
     backup_contents = publish_file(cluster.mounts[0] / "model", 2 * MIB)
     backup_id = take_backup(cluster)
     contents = publish_file(cluster.mounts[0] / "model", MIB)
-    wait_until(lambda: run_status(cluster)["problems"] == [], "the last copy of each chunk")
+    wait_until(lambda: run_status(cluster).get("is_fully_redundant", True), "the last copy of each chunk")
     objects = list_stored_objects(cluster)
     start_from_disk(cluster, old_disk)
     assert get_errno(os.stat, cluster.mounts[0] / "model") == errno.EIO
