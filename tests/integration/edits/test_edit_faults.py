@@ -105,15 +105,18 @@ def test_kill_at_each_update_leaves_the_old_or_the_new_state(testbed, kind, vict
 def test_edit_applies_once_if_every_first_reply_is_lost_and_every_request_arrives_again(testbed, kind):
     interceptor = use_intercepted_mount(testbed)
     _, after = create_target(testbed.remote.directory, kind)
-    forwards = {}
+    applied_requests, forwards = set(), {}
 
     def lose_first_reply(body, forward):
         # Each copy of a transaction ends with a log record of its own.
         request = body.partition(base64.b64encode(b"sparsefs-log"))[0]
         if not changes_inode(body) or request in forwards:
             return forward()
-        forwards[request] = forward
-        forward()
+        if request in applied_requests:
+            forwards[request] = forward  # The second copy arrives after the edit.
+        else:
+            applied_requests.add(request)
+            forward()
         return None
 
     with interceptor.use_rule(lose_first_reply), start_edit_process(testbed.local.directory, kind) as process:
