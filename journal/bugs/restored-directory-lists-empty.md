@@ -12,5 +12,7 @@ made the node current again.
 
 **Test.** `test_restored_directory_has_its_entries_beside_a_process_in_the_removed_one`.
 
-**Open.** A model found a cost of that removal: after a crash, `stat` of a removed working directory gives `ENOTCONN`, because the kernel still asks for
-its attributes. No fix was tried. `test_removed_working_directory_has_attributes_after_a_crash` is expected to fail.
+**A cost of that removal,** which a model found: after a crash, `stat` of a removed working directory gave `ENOTCONN`, because the kernel still asks for
+its attributes. The directory now stays in the table, marked as removed, and is restored as a superseded node. The table also has each directory's mode,
+owner and times, since etcd has none for a removed one. Without them, one that another host had removed came back with mode 0.
+`test_removed_working_directory_has_attributes_after_a_crash` has both cases.

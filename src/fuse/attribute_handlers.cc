@@ -39,6 +39,17 @@ Status reply_attributes(fuse_req_t request, const vfs::InodeDescription& descrip
   return {};
 }
 
+// See RootAccess. With no cache timeout, the next caller asks for the true mode.
+void grant_root_search(Server& server, vfs::InodeDescription& root) {
+  struct stat& attributes = root.attributes;
+  const metadata::Permissions permissions{attributes.st_mode & vfs::kPermissionBits, attributes.st_uid,
+                                          attributes.st_gid};
+  if (!server.root_access.is_helper_excluded(permissions)) return;
+  attributes.st_mode |= RootAccess::kSearchBits;
+  root.cache_timeout = {};
+  server.barrier.record_search_grant();
+}
+
 Status handle_getattr(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   // The kernel names a handle only for a regular file.
   if (info != nullptr && info->fh != kHelperHandle) {
@@ -48,7 +59,9 @@ Status handle_getattr(Server& server, fuse_req_t request, fuse_ino_t node_id, fu
   // A flush or a read waits for the helper, whose paths must not wait for the metadata.
   const bool is_alias_path = node_id == vfs::kRootKernelInodeId || server.filesystem.get_inodes().get_file(*node);
   if (is_alias_path && server.barrier.is_helper_thread(fuse_req_ctx(request)->pid)) {
-    return reply_attributes(request, server.filesystem.get_inodes().describe_node(*node));
+    vfs::InodeDescription description = server.filesystem.get_inodes().describe_node(*node);
+    if (node_id == vfs::kRootKernelInodeId) grant_root_search(server, description);
+    return reply_attributes(request, description);
   }
   return reply_attributes(request,
                           TRY(server.filesystem.get_attribute_operations().get_attributes(*node, get_caller(request))));

@@ -20,6 +20,7 @@ namespace sparsefs::fuse {
 namespace {
 
 constexpr Duration kStopPollPeriod{100};
+constexpr int kMaxSearchAttemptCount = 1000;
 
 bool send_request(const File& socket, const std::string& token, const std::string& path, const BarrierCommand& command,
                   int flags = 0) {
@@ -254,6 +255,21 @@ Status Barrier::run_request(vfs::KernelInodeId node_id, const BarrierCommand& co
 
 Status Barrier::run_request(Request& request, const std::string& path, const BarrierCommand& command,
                             const CallContext& context) {
+  // The kernel ignores a grant if it has meanwhile applied the true mode for another caller.
+  for (int attempt_count = 1;; ++attempt_count) {
+    const uint64_t grant_count = search_grant_count_;
+    Status status = attempt_request(request, path, command, context);
+    if (request.error_number != EACCES || search_grant_count_ == grant_count ||
+        attempt_count == kMaxSearchAttemptCount) {
+      return status;
+    }
+    request.result.reset();
+    request.error_number = 0;
+  }
+}
+
+Status Barrier::attempt_request(Request& request, const std::string& path, const BarrierCommand& command,
+                                const CallContext& context) {
   const std::string token = generate_random_id();
   MutexLock lock(mutex_);
   while (!is_helper_ready_ && !context.is_expired()) helper_changed_.wait_until(mutex_, make_deadline(kStopPollPeriod));

@@ -56,6 +56,8 @@ class Barrier final : public vfs::WriteBarrier {
   void record_early_writeback_end() { has_early_writeback_end_ = true; }
   // For a kernel in which every close takes the inode lock.
   void record_locking_close() { has_locking_close_ = true; }
+  // The helper was told that it may search the root. See RootAccess.
+  void record_search_grant() { ++search_grant_count_; }
 
   // The helper's opens need no handle, because it reads and writes no byte.
   bool is_helper_thread(pid_t thread_id) const override;
@@ -79,6 +81,8 @@ class Barrier final : public vfs::WriteBarrier {
                      const CallContext& context) EXCLUDES(mutex_);
   Status run_request(Request& request, const std::string& path, const BarrierCommand& command,
                      const CallContext& context) EXCLUDES(mutex_);
+  Status attempt_request(Request& request, const std::string& path, const BarrierCommand& command,
+                         const CallContext& context) EXCLUDES(mutex_);
   void supervise_helper(const std::stop_token& stop_token) EXCLUDES(mutex_);
   // These two return the socket to the new helper.
   Result<std::shared_ptr<File>> start_helper();
@@ -91,6 +95,7 @@ class Barrier final : public vfs::WriteBarrier {
   const std::string alias_prefix_;
   std::atomic<bool> has_early_writeback_end_ = false;
   std::atomic<bool> has_locking_close_ = false;
+  std::atomic<uint64_t> search_grant_count_ = 0;
   Connection connection_;  // This and the next are constant after enable_requests().
   bool is_takeover_ = false;
   std::atomic<pid_t> helper_pid_ = 0;  // Until the helper is reaped.

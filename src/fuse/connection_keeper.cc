@@ -23,7 +23,7 @@ constexpr size_t kMaxUnlockedOwnerCount = 4096;
 // The address is abstract, because a socket file would keep its disk from being unmounted.
 std::string format_keeper_address(dev_t device_number) { return std::format("@sparsefs-keeper-{}", device_number); }
 
-// Any user may have bound the plain address, which is the only one that release 0.3.0 knows.
+// Any user may have bound the plain address.
 Result<File> open_keeper_listener(dev_t device_number) {
   const std::string address = format_keeper_address(device_number);
   if (auto listener = open_local_listener(address)) return listener;
@@ -116,7 +116,7 @@ bool keep_connection(const KeptConnection& connection, DyingDaemon daemon, dev_t
   if (!listener || !contents || fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) return false;
 
   invalidate_inode(descriptor, FUSE_ROOT_ID, kAttributesOnly);
-  for (const auto& [node_id, inode_id] : contents->directories) invalidate_inode(descriptor, node_id, kAttributesOnly);
+  for (const auto& [node_id, directory] : contents->directories) invalidate_inode(descriptor, node_id, kAttributesOnly);
   RefusalState state{choose_lookup_error(contents->connection)};
   for (const uint64_t node_id : contents->written_node_ids)
     state.clean_node_ids.insert(vfs::remove_generation(node_id));

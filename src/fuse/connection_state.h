@@ -36,8 +36,6 @@ struct ConnectionState {
   // Lower node IDs are those of a process that crashed. Only the root and `restored_node_ids` are still valid.
   uint64_t first_node_id = 0;
   std::vector<uint64_t> restored_node_ids;  // Sorted.
-  // Release 0.3.0 would take the files of a RecoveryTable for directories. It refuses a table with this field.
-  bool has_file_slots = true;
 };
 
 }  // namespace sparsefs::fuse

@@ -6,7 +6,6 @@
 
 #include "fuse/connection_keeper.h"
 #include "fuse/dentry_cache.h"
-#include "fuse/nested_mounts.h"
 #include "fuse/raw_request.h"
 #include "fuse/unlock_request.h"
 
@@ -24,24 +23,37 @@ bool is_node_lost(const ConnectionState& connection, uint64_t node_id) {
 
 // Selects the newest node of each file that the kernel still uses. A node that had a handle stays lost, because that
 // handle would read the pages of later revisions.
-std::map<uint64_t, uint64_t> select_restored_files(RecoveryTable::Contents contents, const File& device) {
+std::map<uint64_t, RecoveryTable::FileNode> select_restored_files(RecoveryTable::Contents contents,
+                                                                  const File& device) {
   for (const uint64_t node_id : contents.open_node_ids) contents.files.erase(vfs::remove_generation(node_id));
-  std::map<uint64_t, uint64_t> files;
+  std::map<uint64_t, RecoveryTable::FileNode> files;
   std::set<uint64_t> inode_ids;
-  for (const auto& [node_id, inode_id] : contents.files | std::views::reverse) {
-    if (!invalidate_inode(device.descriptor(), node_id, kAttributesOnly) || !inode_ids.insert(inode_id).second)
+  for (const auto& [node_id, file] : contents.files | std::views::reverse) {
+    if (!invalidate_inode(device.descriptor(), node_id, kAttributesOnly) || !inode_ids.insert(file.inode_id).second)
       continue;
     if (files.size() == kMaxRestoredFileCount) {
       spdlog::warn("the kernel has over {} files cached, so a mount on one of them may be detached", files.size());
       break;
     }
-    files[node_id] = inode_id;
+    files[node_id] = file;
   }
   return files;
 }
 
+// Repeats the lookup of `name`, which binds it to the restored node that it leads to. An open through a bind mount of a
+// file has no lookup, but its commits need the name once another host replaces the file. Returns that node's ID, or 0.
+uint64_t restore_name(vfs::Filesystem& filesystem, const metadata::EntryName& name) {
+  const vfs::KernelInodePointer parent = filesystem.get_inodes().find_current_node(name.parent);
+  if (!parent) return 0;
+  const auto entry = filesystem.get_name_resolver().lookup_entry(parent->get_id(), name.name, {});
+  if (!entry) return 0;
+  filesystem.get_inodes().forget_node(entry->id, 1);
+  return entry->id;
+}
+
 // Replaces the placeholder attributes of a restored node, or removes the node if its file is gone.
-bool load_restored_file(Server& server, uint64_t node_id) {
+bool load_restored_file(Server& server, uint64_t node_id, const metadata::EntryName& name) {
+  if (restore_name(server.filesystem, name) == node_id) return true;
   vfs::InodeTable& inodes = server.filesystem.get_inodes();
   const auto description = server.filesystem.get_attribute_operations().get_attributes(*inodes.get_node(node_id), {});
   if (description && !S_ISDIR(description->attributes.st_mode)) return true;
@@ -49,29 +61,50 @@ bool load_restored_file(Server& server, uint64_t node_id) {
   return false;
 }
 
-// Repeats the lookups that have led to `path`, which give each restored node on it its name.
-Status resolve_path(vfs::Filesystem& filesystem, const std::filesystem::path& path) {
-  std::vector<uint64_t> node_ids{vfs::kRootKernelInodeId};
-  Status status;
-  for (const std::filesystem::path& name : path.relative_path()) {
-    const auto entry = filesystem.get_name_resolver().lookup_entry(node_ids.back(), name.native(), {});
-    if (!entry) status = std::unexpected(entry.error());
-    if (entry) node_ids.push_back(entry->id);
-    if (!entry || !S_ISDIR(entry->attributes.st_mode)) break;
-  }
-  for (const uint64_t node_id : node_ids) filesystem.get_inodes().forget_node(node_id, 1);
-  return status;
+vfs::RestoredNode make_restored_directory(const RecoveryTable::DirectoryNode& directory) {
+  return {.inode = {.id = directory.inode_id,
+                    .mode = S_IFDIR | directory.permissions.mode,
+                    .uid = directory.permissions.uid,
+                    .gid = directory.permissions.gid,
+                    .atime = directory.atime,
+                    .mtime = directory.mtime,
+                    .ctime = directory.ctime},
+          // The kernel never reads a removed directory again, so one that a restore brings back needs another node.
+          .is_superseded = directory.is_removed != 0};
 }
 
-// An open through a bind mount of a file has no lookup, but its commits need the name once another host replaces it.
-void restore_file_names(Server& server) {
-  for (const std::filesystem::path& path :
-       list_mount_roots(server.connection.identity.device) | std::views::take(kMaxRestoredFileCount)) {
-    const Status status = resolve_path(server.filesystem, path);
-    if (status || has_error_code(status, ErrorCode::kNotFound)) continue;
-    spdlog::warn("a save through a bind mount of a file may give ESTALE: {}", status.error().message);
-    return;
+void restore_nodes(Server& server, const RecoveryTable::Contents& contents, const File& device) {
+  const std::map<uint64_t, RecoveryTable::FileNode> files = select_restored_files(contents, device);
+  std::map<uint64_t, vfs::RestoredNode> nodes;
+  for (const auto& [node_id, file] : files) nodes[node_id] = {.inode = {.id = file.inode_id, .mode = S_IFDIR}};
+  for (const auto& [node_id, directory] : contents.directories) {
+    nodes[node_id] = make_restored_directory(directory);
+    server.recovery_table.set_directory(node_id, directory);
   }
+  server.filesystem.get_inodes().restore_nodes(nodes, server.connection.first_node_id);
+  for (const uint64_t node_id : nodes | std::views::keys) {
+    if (const auto file = files.find(node_id); file != files.end()) {
+      if (!load_restored_file(server, node_id, file->second.name)) continue;
+      server.recovery_table.set_file(node_id, file->second);
+    }
+    server.connection.restored_node_ids.push_back(node_id);
+  }
+}
+
+void write_node(Server& server, vfs::KernelInode& node) {
+  vfs::InodeTable& inodes = server.filesystem.get_inodes();
+  const metadata::Inode inode = inodes.get_inode(node);
+  if (S_ISDIR(inode.mode)) {
+    return server.recovery_table.set_directory(node.get_id(), {.inode_id = inode.id,
+                                                               .atime = inode.atime,
+                                                               .mtime = inode.mtime,
+                                                               .ctime = inode.ctime,
+                                                               .permissions = inode.get_permissions(),
+                                                               .is_removed = inodes.is_superseded(node) ? 1U : 0U});
+  }
+  // With several names, an open without a lookup has none either.
+  const std::vector<metadata::EntryName> names = inodes.get_names().list_names(node);
+  server.recovery_table.set_file(node.get_id(), {inode.id, names.size() == 1 ? names.front() : metadata::EntryName()});
 }
 
 }  // namespace
@@ -93,20 +126,7 @@ Result<std::unique_ptr<KernelSession>> resume_crashed_mount(Server& server, cons
   server.filesystem.get_committer().get_discards().resolve_crashed_mappings(contents.clean_node_ids);
   for (const vfs::LockOwnerId owner_id : contents.unlocked_owner_ids)
     server.filesystem.get_file_locks().get_guard_locks().record_lost_unlock(owner_id);
-  std::map<uint64_t, uint64_t> nodes = select_restored_files(contents, kept.device);
-  nodes.insert(contents.directories.begin(), contents.directories.end());
-  server.filesystem.get_inodes().restore_directories(nodes, server.connection.first_node_id);
-  for (const auto& [node_id, inode_id] : nodes) {
-    if (contents.directories.contains(node_id)) {
-      server.recovery_table.add_directory(node_id, inode_id);
-    } else if (load_restored_file(server, node_id)) {
-      server.recovery_table.add_file(node_id, inode_id);
-    } else {
-      continue;
-    }
-    server.connection.restored_node_ids.push_back(node_id);
-  }
-  if (server.connection.restored_node_ids.size() > contents.directories.size()) restore_file_names(server);
+  restore_nodes(server, contents, kept.device);
   return session;
 }
 
@@ -115,28 +135,13 @@ void record_node(Server& server, const vfs::InodeDescription& description) {
   if (vfs::extract_generation(description.id) != 0) {
     return server.recovery_table.remove_node(vfs::remove_generation(description.id));
   }
-  if (description.id <= vfs::kRootKernelInodeId || server.recovery_table.has_node(description.id)) return;
-  if (server.filesystem.get_inodes().get_node(description.id)->is_virtual()) return;
-  if (S_ISDIR(description.attributes.st_mode)) {
-    server.recovery_table.add_directory(description.id, description.attributes.st_ino);
-  } else {
-    server.recovery_table.add_file(description.id, description.attributes.st_ino);
-  }
+  if (description.id <= vfs::kRootKernelInodeId) return;
+  const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_node(description.id);
+  if (!node->is_virtual()) write_node(server, *node);
 }
 
-void record_inherited_files(Server& server) {
-  vfs::InodeTable& inodes = server.filesystem.get_inodes();
-  for (const vfs::KernelInodePointer& node : inodes.list_nodes()) {
-    const vfs::InodeState state = inodes.get_state(*node);
-    if (state.lookup_count == 0 || S_ISDIR(state.inode.mode)) continue;
-    record_node(server, {.id = node->get_current_id(), .attributes = {.st_ino = state.inode.id}});
-  }
-}
-
-void record_removal(Server& server, const vfs::KernelInodePointer& node) {
-  vfs::InodeTable& inodes = server.filesystem.get_inodes();
-  if (node && S_ISDIR(inodes.get_inode(*node).mode) && inodes.is_superseded(*node))
-    server.recovery_table.remove_node(node->get_id());
+void record_name_change(Server& server, const vfs::KernelInodePointer& node) {
+  if (node && server.recovery_table.has_node(node->get_id())) write_node(server, *node);
 }
 
 void record_forget(Server& server, vfs::KernelInode& node) {

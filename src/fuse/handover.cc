@@ -7,7 +7,6 @@
 
 #include "base/process.h"
 #include "base/state_archive.h"
-#include "fuse/crash_recovery.h"
 #include "fuse/dentry_cache.h"
 #include "fuse/local_socket.h"
 #include "fuse/raw_request.h"
@@ -92,9 +91,8 @@ Result<std::unique_ptr<KernelSession>> load_mount(Server& server, vfs::StateTran
   server.handles.inherit_handles(server.connection.process_number,
                                  TRY(transfer.load_state(state, {make_deadline(kRegistrationCheckTimeout)})));
   const RecoveryTable::Contents recovery = TRY(RecoveryTable::read_contents(files[kRecoveryTable]));
-  for (const auto& [node_id, inode_id] : recovery.directories) server.recovery_table.add_directory(node_id, inode_id);
-  for (const auto& [node_id, inode_id] : recovery.files) server.recovery_table.add_file(node_id, inode_id);
-  if (recovery.files.empty()) record_inherited_files(server);
+  for (const auto& [node_id, directory] : recovery.directories) server.recovery_table.set_directory(node_id, directory);
+  for (const auto& [node_id, file] : recovery.files) server.recovery_table.set_file(node_id, file);
   server.workers.add_inherited_requests(std::move(kernel_state.unanswered_requests));
   return session;
 }

@@ -79,16 +79,6 @@ Result<std::unique_ptr<KernelSession>> resume_or_mount(Server& server, const std
   return KernelSession::mount(server, mountpoint);
 }
 
-// The barrier's aliases are in the root, and without a barrier the close of a file that another thread wrote fails.
-Status check_root_is_searchable(Barrier& barrier, const MountOptions& options) {
-  const Status status = barrier.resolve_directory(".", {make_deadline(kStartTimeout)});
-  if (options.read_only || !has_error_code(status, ErrorCode::kPermissionDenied)) return {};
-  return make_error(ErrorCode::kPermissionDenied,
-                    "uid {} needs search permission on the root of {} to commit at a close; grant it with chmod, or "
-                    "mount as root or as the directory's owner",
-                    geteuid(), options.mountpoint.string());
-}
-
 Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer& transfer, const MountOptions& options,
                       const File& directory_lock, bool is_takeover, const std::function<void()>& on_ready,
                       const std::stop_token& stop_token) {
@@ -101,13 +91,6 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
   Status started = is_takeover ? Status() : session.share_connection();
   server.barrier.enable_requests();
   session.start_serving();
-  if (const Status access = started ? check_root_is_searchable(server.barrier, options) : Status(); !access) {
-    if (is_takeover) {
-      spdlog::error("{}", access.error().message);  // Jobs are running.
-    } else {
-      started = access;
-    }
-  }
   if (started) {
     HandoverServer handover(server, session, transfer, options, directory_lock);
     spdlog::info("mounted {}", options.mountpoint.string());
@@ -119,6 +102,11 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
   discards.set_log_failure_callback({});  // `discards` outlives `server`.
   TRY(server.filesystem.shut_down(!server.disconnect_source.stop_requested()));
   return started;
+}
+
+MountIdentity make_identity(const MountOptions& options, metadata::InodeId root_id) {
+  return {get_device(options.mountpoint).value_or(0), root_id, options.read_only, options.allow_other,
+          read_namespaces()};
 }
 
 metadata::HostInfo make_host_info(const MountOptions& options, cache::HostCache& host_cache, store::ChunkStore& store) {
@@ -187,11 +175,17 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
                               .allow_hidden_writers = options.allow_hidden_writers,
                               .prefill = {.thread_count = options.prefill_thread_count}},
                              filesystem_services, root);
-  const MountIdentity identity{get_device(options.mountpoint).value_or(0), root.id, options.read_only,
-                               options.allow_other, read_namespaces()};
+  const MountIdentity identity = make_identity(options, root.id);
   const auto request_headers = TRY(RequestHeaderTable::create());
-  Server server{filesystem, barrier,          notifier,          options.parallel_writes, can_allow_mappings(options),
-                {identity}, *request_headers, options.io_timeout};
+  Server server{filesystem,
+                barrier,
+                notifier,
+                options.parallel_writes,
+                can_allow_mappings(options),
+                {identity},
+                *request_headers,
+                options.io_timeout,
+                RootAccess(processes, options.read_only)};
   // From here on, the mount can do without every further thread.
   TRY(check_threads_started());
   TRY(barrier.start());

@@ -22,12 +22,23 @@ Status reply_lookup_failure(Server& server, fuse_req_t request, const Error& err
   return reply_errno(request, must_keep_name ? ENOMEM : error_number);
 }
 
+Status check_root_lookup(Server& server, fuse_req_t request, fuse_ino_t parent_id) {
+  if (parent_id != vfs::kRootKernelInodeId) return {};
+  vfs::InodeTable& inodes = server.filesystem.get_inodes();
+  const Status status = server.root_access.check_lookup(inodes.get_inode(*inodes.get_node(parent_id)).get_permissions(),
+                                                        get_caller(request));
+  return status || server.barrier.is_helper_thread(fuse_req_ctx(request)->pid) ? Status() : status;
+}
+
 Status handle_lookup(Server& server, fuse_req_t request, fuse_ino_t parent_id, const char* name) {
   if (const auto node_id = server.barrier.parse_alias(name, fuse_req_ctx(request)->pid)) {
     auto description = server.filesystem.get_inodes().lookup_open_node(*node_id);
     if (!description) return make_error(ErrorCode::kNotFound, "the file is not open");
     description->id = vfs::decode_exact_generation(*node_id).value_or(description->id);
     return reply_entry(request, *description);
+  }
+  if (!check_root_lookup(server, request, parent_id)) {
+    return reply_errno(request, has_nested_mount(server.connection.identity.device) ? ENOMEM : EACCES);  // As above.
   }
   const auto description = server.filesystem.get_name_resolver().lookup_entry(parent_id, name, get_caller(request));
   return description ? reply_entry(request, *description) : reply_lookup_failure(server, request, description.error());
@@ -73,7 +84,10 @@ Status handle_link(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_
 
 Status handle_unlink(Server& server, fuse_req_t request, fuse_ino_t parent_id, const char* name) {
   vfs::NameOperations& names = server.filesystem.get_name_operations();
-  TRY(server.filesystem.unlink_entry(TRY(names.make_entry_name(parent_id, name)), get_caller(request)));
+  const metadata::EntryName entry_name = TRY(names.make_entry_name(parent_id, name));
+  const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_names().find_bound_node(entry_name);
+  TRY(server.filesystem.unlink_entry(entry_name, get_caller(request)));
+  record_name_change(server, node);
   return reply_success(request);
 }
 
@@ -82,7 +96,7 @@ Status handle_rmdir(Server& server, fuse_req_t request, fuse_ino_t parent_id, co
   const metadata::EntryName entry_name = TRY(names.make_entry_name(parent_id, name));
   const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_names().find_bound_node(entry_name);
   TRY(names.remove_directory(entry_name, get_caller(request)));
-  record_removal(server, node);
+  record_name_change(server, node);
   return reply_success(request);
 }
 
@@ -100,7 +114,8 @@ Status handle_rename(Server& server, fuse_req_t request, fuse_ino_t source_paren
   const metadata::EntryName target = TRY(names.make_entry_name(target_parent_id, target_name));
   const vfs::KernelInodePointer target_node = server.filesystem.get_inodes().get_names().find_bound_node(target);
   TRY(server.filesystem.rename_entry(source, target, TRY(decode_rename_flags(flags)), get_caller(request)));
-  record_removal(server, target_node);
+  record_name_change(server, target_node);
+  record_name_change(server, server.filesystem.get_inodes().get_names().find_bound_node(target));
   return reply_success(request);
 }
 

@@ -1,7 +1,6 @@
 #include "fuse/nested_mounts.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/mutex.h"
 #include "base/procfs.h"
@@ -22,32 +21,7 @@ bool has_mount_below_device(const std::vector<procfs::Mount>& mounts, dev_t devi
   });
 }
 
-// mountinfo has a backslash and three octal digits for white space and for a backslash.
-std::string decode_mount_path(std::string_view escaped_path) {
-  constexpr size_t kEscapeLength = 4;
-  std::string path;
-  while (!escaped_path.empty()) {
-    auto byte = static_cast<uint8_t>(escaped_path.front());
-    const bool is_escape = byte == '\\' && escaped_path.size() >= kEscapeLength;
-    if (is_escape)
-      std::from_chars(&escaped_path[1], std::to_address(escaped_path.begin() + kEscapeLength), byte, /*base=*/8);
-    path.push_back(static_cast<char>(byte));
-    escaped_path.remove_prefix(is_escape ? kEscapeLength : 1);
-  }
-  return path;
-}
-
 }  // namespace
-
-std::set<std::filesystem::path> list_mount_roots(dev_t device) {
-  std::set<std::filesystem::path> roots;
-  for (const procfs::TaskId id : procfs::list_processes().value_or(std::vector<procfs::TaskId>())) {
-    for (const procfs::Mount& mount : procfs::list_mounts(id)) {
-      if (mount.device == device && !mount.root.ends_with("//deleted")) roots.insert(decode_mount_path(mount.root));
-    }
-  }
-  return roots;
-}
 
 // The link to a process's mount namespace would save repeated reads, but can wait for an exec that waits for this
 // mount.

@@ -40,14 +40,16 @@ void RecoveryTable::create_file(ConnectionState connection) {
   }));
 }
 
-void RecoveryTable::add_directory(uint64_t node_id, uint64_t inode_id) {
+void RecoveryTable::set_directory(uint64_t node_id, const DirectoryNode& directory) {
+  static_assert(std::has_unique_object_representations_v<DirectoryNode>);
   MutexLock lock(mutex_);
-  add_slot(node_indexes_, node_id, {node_id, inode_id});
+  add_slot(node_indexes_, node_id, {node_id, directory.inode_id},
+           {reinterpret_cast<const char*>(&directory), sizeof directory});
 }
 
-void RecoveryTable::add_file(uint64_t node_id, uint64_t inode_id) {
+void RecoveryTable::set_file(uint64_t node_id, const FileNode& file) {
   MutexLock lock(mutex_);
-  add_slot(node_indexes_, node_id, {node_id, inode_id | kFileFlag});
+  add_slot(node_indexes_, node_id, {node_id, file.inode_id | kFileFlag, file.name.parent}, file.name.name);
 }
 
 bool RecoveryTable::has_node(uint64_t node_id) {
@@ -84,9 +86,10 @@ Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
     return make_error(ErrorCode::kUnsupported, "the recovery table is not of version '{}'", kStateVersion);
   }
   Contents contents{TRY(load_state<ConnectionState>({header.connection.data(), header.connection_size}))};
-  for (size_t offset = sizeof header; offset + sizeof(Slot) <= bytes.size(); offset += sizeof(Slot)) {
-    Slot slot;
+  Slot slot;
+  for (size_t offset = sizeof header; offset + sizeof(Slot) <= bytes.size(); offset += slot.get_padded_size()) {
     bytes.copy(reinterpret_cast<char*>(&slot), sizeof slot, offset);
+    const std::string payload = bytes.substr(offset + sizeof slot, slot.payload_size);
     const bool has_file_flag = (slot.inode_id & kFileFlag) != 0;
     if (slot.inode_id == kIncompleteLogMark) {
       contents.is_discard_log_incomplete = true;
@@ -94,8 +97,10 @@ Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
       contents.unlocked_owner_ids.insert(slot.node_id);
     } else if (slot.inode_id == kCleanNodeMark) {
       contents.clean_node_ids.insert(slot.node_id);
-    } else if (const uint64_t inode_id = slot.inode_id & ~kFileFlag; inode_id != 0) {
-      (has_file_flag ? contents.files : contents.directories)[slot.node_id] = inode_id;
+    } else if (const uint64_t inode_id = slot.inode_id & ~kFileFlag; inode_id != 0 && has_file_flag) {
+      contents.files[slot.node_id] = {inode_id, {slot.parent_id, payload}};
+    } else if (inode_id != 0) {
+      payload.copy(reinterpret_cast<char*>(&contents.directories[slot.node_id]), sizeof(DirectoryNode));
     } else if (slot.node_id != 0) {
       contents.open_node_ids.insert(slot.node_id);
       if (!has_file_flag) contents.written_node_ids.insert(slot.node_id);
@@ -119,19 +124,42 @@ Status RecoveryTable::append_slot(const File& file, Slot slot) {
   return file.write_at(offset, view_bytes(slot));
 }
 
-void RecoveryTable::add_slot(SlotIndexes& indexes, uint64_t key, Slot slot) {
-  if (indexes.contains(key)) return;
-  if (free_indexes_.empty()) free_indexes_.push_back(node_indexes_.size() + handle_indexes_.size());
-  write_slot(indexes[key] = free_indexes_.back(), slot);
-  free_indexes_.pop_back();
+void RecoveryTable::add_slot(SlotIndexes& indexes, uint64_t key, Slot slot, std::string_view payload) {
+  slot.payload_size = payload.size();
+  std::string bytes = std::string(reinterpret_cast<const char*>(&slot), sizeof slot).append(payload);
+  bytes.resize(slot.get_padded_size());
+  const size_t content_hash = std::hash<std::string>()(bytes);
+  SlotLocation& location = indexes[key];
+  const SlotLocation previous = location;
+  const bool has_same_size = previous.size == bytes.size();
+  if (has_same_size && previous.content_hash == content_hash) return;
+  location = {has_same_size ? previous.offset : allocate_slot(bytes.size()), bytes.size(), content_hash};
+  write_slot(location.offset, bytes);
+  if (!has_same_size && previous.size != 0) free_slot(previous);  // Last, so that a crash loses no node.
 }
 
 void RecoveryTable::remove_slot(SlotIndexes& indexes, uint64_t key) {
-  if (const auto entry = indexes.extract(key)) write_slot(free_indexes_.emplace_back(entry.mapped()), {});
+  if (const auto entry = indexes.extract(key)) free_slot(entry.mapped());
 }
 
-void RecoveryTable::write_slot(size_t index, Slot slot) {
-  if (!has_failed_) check_write(file_.write_at(sizeof(Header) + index * sizeof slot, view_bytes(slot)));
+size_t RecoveryTable::allocate_slot(size_t size) {
+  std::vector<size_t>& free_offsets = free_offsets_[size];
+  if (free_offsets.empty()) {
+    for (; end_offset_ % size != 0; end_offset_ += sizeof(Slot)) free_offsets_[sizeof(Slot)].push_back(end_offset_);
+    return std::exchange(end_offset_, end_offset_ + size);
+  }
+  const size_t offset = free_offsets.back();
+  free_offsets.pop_back();
+  return offset;
+}
+
+void RecoveryTable::free_slot(const SlotLocation& location) {
+  write_slot(location.offset, std::string(location.size, '\0'));
+  free_offsets_[location.size].push_back(location.offset);
+}
+
+void RecoveryTable::write_slot(size_t offset, std::string_view bytes) {
+  if (!has_failed_) check_write(file_.write_at(sizeof(Header) + offset, as_byte_span(bytes)));
 }
 
 void RecoveryTable::check_write(const Status& status) {

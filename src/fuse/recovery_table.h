@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -8,6 +9,7 @@
 #include "base/file.h"
 #include "base/mutex.h"
 #include "fuse/connection_state.h"
+#include "metadata/inode.h"
 
 namespace sparsefs::fuse {
 
@@ -17,11 +19,25 @@ class RecoveryTable {
  public:
   static constexpr const char* kFileLabel = "sparsefs-recovery";
 
+  // It may be the root of a bind mount, or a working directory. Once it is removed, only this has its attributes.
+  struct DirectoryNode {
+    uint64_t inode_id = 0;
+    Timestamp atime;
+    Timestamp mtime;
+    Timestamp ctime;
+    metadata::Permissions permissions;
+    uint32_t is_removed = 0;  // By this host. Not a bool, which would leave padding.
+  };
+  // It may be the root of a bind mount, or covered by one.
+  struct FileNode {
+    uint64_t inode_id = 0;
+    metadata::EntryName name;  // Empty unless exactly one name leads to the node.
+  };
+
   struct Contents {
     ConnectionState connection;
-    // Inode IDs by node ID. Any of them may be the root of a bind mount, or a working directory.
-    std::map<uint64_t, uint64_t> directories;
-    std::map<uint64_t, uint64_t> files;  // The same. Any of them may be the root of a bind mount, or covered by one.
+    std::map<uint64_t, DirectoryNode> directories;  // By node ID.
+    std::map<uint64_t, FileNode> files;
     std::set<uint64_t> open_node_ids;
     std::set<uint64_t> written_node_ids;    // Their cached pages may hold writes that the crash has lost.
     std::set<uint64_t> clean_node_ids;      // See add_clean_nodes().
@@ -33,8 +49,9 @@ class RecoveryTable {
   void create_file(ConnectionState connection) EXCLUDES(mutex_);
   const File& get_file() const { return file_; }
 
-  void add_directory(uint64_t node_id, uint64_t inode_id) EXCLUDES(mutex_);
-  void add_file(uint64_t node_id, uint64_t inode_id) EXCLUDES(mutex_);
+  // These two write only if the node is new or has changed.
+  void set_directory(uint64_t node_id, const DirectoryNode& directory) EXCLUDES(mutex_);
+  void set_file(uint64_t node_id, const FileNode& file) EXCLUDES(mutex_);
   bool has_node(uint64_t node_id) EXCLUDES(mutex_);
   void remove_node(uint64_t node_id) EXCLUDES(mutex_);
   // `node_id` includes the cache generation.
@@ -57,16 +74,30 @@ class RecoveryTable {
   static constexpr uint64_t kIncompleteLogMark = kCleanNodeMark + 1;
   static constexpr uint64_t kUnlockMark = kCleanNodeMark + 2;  // Slot::node_id is then the ID of a lock owner.
 
+  // Its payload follows it. The size of both is padded to a power of two, and their offset is a multiple of that, so a
+  // kill cannot end their write at a page boundary. Free space is zeros, which read as free slots.
   struct Slot {
     uint64_t node_id = 0;   // 0 if the slot is free.
     uint64_t inode_id = 0;  // 0 for a handle.
+    uint64_t parent_id = 0;
+    uint64_t payload_size = 0;  // Of a file's name, or of a DirectoryNode.
+
+    size_t get_padded_size() const { return std::bit_ceil(sizeof(Slot) + payload_size); }
   };
-  using SlotIndexes = std::unordered_map<uint64_t, size_t>;
+  struct SlotLocation {
+    size_t offset = 0;
+    size_t size = 0;
+    size_t content_hash = 0;
+  };
+  using SlotIndexes = std::unordered_map<uint64_t, SlotLocation>;
 
   static Status append_slot(const File& file, Slot slot);
-  void add_slot(SlotIndexes& indexes, uint64_t key, Slot slot) REQUIRES(mutex_);
+  // Replaces the slot of `key`, if there is one.
+  void add_slot(SlotIndexes& indexes, uint64_t key, Slot slot, std::string_view payload = {}) REQUIRES(mutex_);
   void remove_slot(SlotIndexes& indexes, uint64_t key) REQUIRES(mutex_);
-  void write_slot(size_t index, Slot slot) REQUIRES(mutex_);
+  size_t allocate_slot(size_t size) REQUIRES(mutex_);
+  void free_slot(const SlotLocation& location) REQUIRES(mutex_);
+  void write_slot(size_t offset, std::string_view bytes) REQUIRES(mutex_);
   void check_write(const Status& status) REQUIRES(mutex_);
 
   File file_;
@@ -74,7 +105,8 @@ class RecoveryTable {
   bool has_failed_ GUARDED_BY(mutex_) = false;
   SlotIndexes node_indexes_ GUARDED_BY(mutex_);
   SlotIndexes handle_indexes_ GUARDED_BY(mutex_);
-  std::vector<size_t> free_indexes_ GUARDED_BY(mutex_);
+  size_t end_offset_ GUARDED_BY(mutex_) = 0;                               // Offsets count from the end of the header.
+  std::map<size_t, std::vector<size_t>> free_offsets_ GUARDED_BY(mutex_);  // By size.
 };
 
 }  // namespace sparsefs::fuse

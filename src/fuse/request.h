@@ -6,6 +6,7 @@
 #include "fuse/kernel_notifier.h"
 #include "fuse/kill_watchdog.h"
 #include "fuse/request_gate.h"
+#include "fuse/root_access.h"
 #include "vfs/filesystem.h"
 
 namespace sparsefs::fuse {
@@ -21,6 +22,7 @@ struct Server {
   ConnectionState connection;   // Constant once requests are served.
   RequestHeaderTable& request_headers;
   const Duration io_timeout;
+  RootAccess root_access;
   WorkerPool workers{request_headers, std::bind_front(&Barrier::is_helper_thread, &barrier), io_timeout};
   RequestGate gate{workers, std::bind_front(&Barrier::is_helper_thread, &barrier)};
   KillWatchdog watchdog{filesystem.get_stop_token()};

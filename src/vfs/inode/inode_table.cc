@@ -14,14 +14,13 @@ InodeTable::InodeTable(const Inode& root, const Options& options, Clock& clock,
   table_.index.make_current(node);
 }
 
-void InodeTable::restore_directories(const std::map<KernelInodeId, InodeId>& directories, KernelInodeId first_node_id) {
+void InodeTable::restore_nodes(const std::map<KernelInodeId, RestoredNode>& nodes, KernelInodeId first_node_id) {
   MutexLock lock(table_.mutex);
-  for (const auto& [node_id, inode_id] : directories) {
+  for (const auto& [node_id, restored] : nodes) {
     table_.index.skip_to_node_id(node_id);
-    const KernelInodePointer node =
-        table_.index.create_node(KernelInodeKind::kInode, {.id = inode_id, .mode = S_IFDIR});
+    const KernelInodePointer node = table_.index.create_node(KernelInodeKind::kInode, restored.inode);
     table_.access_state(*node).lookup_count = INT64_MAX;
-    if (!table_.index.find_current_node(inode_id)) table_.index.make_current(node);
+    if (!restored.is_superseded && !table_.index.find_current_node(restored.inode.id)) table_.index.make_current(node);
   }
   table_.index.skip_to_node_id(first_node_id);
 }
@@ -41,6 +40,11 @@ KernelInodePointer InodeTable::get_node(KernelInodeId id) {
   KernelInodePointer node = table_.index.find_node(id);
   CHECK(node != nullptr);
   return node;
+}
+
+KernelInodePointer InodeTable::find_current_node(InodeId id) {
+  MutexLock lock(table_.mutex);
+  return table_.index.find_current_node(id);
 }
 
 KernelInodePointer InodeTable::find_open_node(InodeId id) {

@@ -6,6 +6,12 @@
 
 namespace sparsefs::vfs {
 
+// A node that the kernel knows from a crashed process. `inode` holds until the first fetch that finds it.
+struct RestoredNode {
+  Inode inode;
+  bool is_superseded = false;
+};
+
 // The inodes that the kernel knows, their attributes, and the OpenFile of each open inode. Each method is
 // one atomic step and does no I/O. A `fetch_time` is an instant before the metadata request was sent.
 class InodeTable {
@@ -16,9 +22,9 @@ class InodeTable {
 
   InodeTable(const Inode& root, const Options& options, Clock& clock, std::function<uint64_t()> get_format_version);
 
-  // Adds the directories that the kernel knows from a crashed process, and numbers later nodes from `first_node_id`.
-  // Their lookup counts are unknown, so they are never removed. Must precede every other call.
-  void restore_directories(const std::map<KernelInodeId, InodeId>& directories, KernelInodeId first_node_id)
+  // Adds `nodes`, and numbers later ones from `first_node_id`. Their lookup counts are unknown, so they are never
+  // removed. Must precede every other call.
+  void restore_nodes(const std::map<KernelInodeId, RestoredNode>& nodes, KernelInodeId first_node_id)
       EXCLUDES(table_.mutex);
 
   NameBindings& get_names() { return names_; }
@@ -28,6 +34,8 @@ class InodeTable {
   bool has_node(KernelInodeId id) EXCLUDES(table_.mutex);
   // The kernel sends only IDs that it has not forgotten.
   KernelInodePointer get_node(KernelInodeId id) EXCLUDES(table_.mutex);
+  // Returns null if the inode has no current node.
+  KernelInodePointer find_current_node(InodeId id) EXCLUDES(table_.mutex);
   // Returns the current node of the file if it is open.
   KernelInodePointer find_open_node(InodeId id) EXCLUDES(table_.mutex);
   std::vector<KernelInodePointer> list_nodes() EXCLUDES(table_.mutex);

@@ -28,6 +28,11 @@ Inode NameBindings::find_bound_inode(const EntryName& name) {
   return binding != nullptr ? table_.access_state(*binding->node).inode : Inode();
 }
 
+std::vector<EntryName> NameBindings::list_names(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  return table_.index.get_names().list_names(node);
+}
+
 EntryName NameBindings::get_commit_name(KernelInode& node) {
   MutexLock lock(table_.mutex);
   const std::vector<EntryName> names = table_.index.get_names().list_names(node, NameUse::kWriting);

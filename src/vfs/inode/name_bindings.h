@@ -26,6 +26,7 @@ class NameBindings {
   KernelInodePointer find_bound_node(const EntryName& name) EXCLUDES(table_.mutex);
   // The ID is 0 if `name` is not bound.
   Inode find_bound_inode(const EntryName& name) EXCLUDES(table_.mutex);
+  std::vector<EntryName> list_names(KernelInode& node) EXCLUDES(table_.mutex);
   // Where a commit goes if another host has removed the file: a name that it was opened by for writing, following
   // local renames. Empty if there is none.
   EntryName get_commit_name(KernelInode& node) EXCLUDES(table_.mutex);

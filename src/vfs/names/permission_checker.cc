@@ -34,12 +34,22 @@ bool PermissionChecker::has_owner_rights(const metadata::Permissions& permission
 
 bool PermissionChecker::has_access(const metadata::Permissions& permissions, uint32_t access_bits) const {
   if (caller_.uid == 0) return true;
-  const bool is_in_group = caller_.gid == permissions.gid ||
-                           std::ranges::contains(processes_.list_groups(caller_.thread_id), permissions.gid);
-  const uint32_t granted_bits = permissions.mode >> (caller_.uid == permissions.uid ? 6 : is_in_group ? 3 : 0);
-  return (granted_bits & access_bits) == access_bits ||
+  return (get_granted_bits(permissions) & access_bits) == access_bits ||
          processes_.has_file_capability(caller_.thread_id, get_access_capabilities(permissions.mode, access_bits),
                                         permissions.uid);
+}
+
+bool PermissionChecker::can_search(const metadata::Permissions& permissions) const {
+  constexpr uint64_t kSearchCapabilities = CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_DAC_READ_SEARCH);
+  return (get_granted_bits(permissions) & S_IXOTH) != 0 ||
+         processes_.has_file_capability(caller_.thread_id, kSearchCapabilities, permissions.uid);
+}
+
+uint32_t PermissionChecker::get_granted_bits(const metadata::Permissions& permissions) const {
+  if (caller_.uid == permissions.uid) return permissions.mode >> 6;
+  const bool is_in_group = caller_.gid == permissions.gid ||
+                           std::ranges::contains(processes_.list_groups(caller_.thread_id), permissions.gid);
+  return permissions.mode >> (is_in_group ? 3 : 0);
 }
 
 bool PermissionChecker::is_change_for_writer(const metadata::Inode& inode,

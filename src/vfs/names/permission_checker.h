@@ -16,6 +16,8 @@ class PermissionChecker {
   bool has_owner_rights(const metadata::Permissions& permissions) const;
   // `access_bits` is a combination of S_IROTH, S_IWOTH and S_IXOTH.
   bool has_access(const metadata::Permissions& permissions, uint32_t access_bits) const;
+  // For a directory. Unlike has_access(), it does not assume that uid 0 has its capabilities.
+  bool can_search(const metadata::Permissions& permissions) const;
 
   // Whether `change` only clears set-ID bits of another user's file, as the kernel does before a write.
   bool is_change_for_writer(const metadata::Inode& inode, const metadata::AttributeChange& change) const;
@@ -25,6 +27,9 @@ class PermissionChecker {
   metadata::RemovalCheck make_removal_check() const;
 
  private:
+  // The bits of the caller's class, as those of S_IRWXO.
+  uint32_t get_granted_bits(const metadata::Permissions& permissions) const;
+
   ProcessInspector& processes_;
   const Caller& caller_;
 };

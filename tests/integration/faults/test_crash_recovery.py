@@ -161,7 +161,6 @@ def test_bind_mount_of_a_file_commits_to_its_replacement(testbed, tmp_path, has_
 
 
 @requires_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="mountinfo has the path from before the move")
 def test_bind_mount_of_a_file_in_a_moved_directory_commits_to_its_replacement(testbed, tmp_path):
     (testbed.remote / "run").mkdir()
     for name in ("run/model", "temporary"):
@@ -176,6 +175,27 @@ def test_bind_mount_of_a_file_in_a_moved_directory_commits_to_its_replacement(te
     (testbed.remote / "temporary").replace(testbed.remote / "moved/model")
     container.run_statements("os.fsync(fd)")
     testbed.assert_head(b"new", "moved/model")
+
+
+@requires_root
+@pytest.mark.parametrize("name", ["best", "n" * 255], ids=["short", "long"])
+def test_bind_mount_of_a_file_keeps_its_new_name_over_crashes(testbed, tmp_path, name):
+    for created_name in ("model", "temporary"):
+        (testbed.remote / created_name).write_text("old")
+    (tmp_path / "model").touch()
+    container = Job(testbed, prefix=["unshare", "--mount"])
+    container.run_statements(f"subprocess.check_call(['mount', '--bind', path, '{tmp_path}/model'])")
+    (testbed.local / "model").rename(testbed.local / name)
+    (testbed.remote / "model").write_text("other")
+    for _ in range(2):
+        testbed.cluster.restart(testbed.local.name)  # A handover.
+        testbed.cluster.kill(testbed.local.name)
+        testbed.cluster.restart(testbed.local.name)
+    container.run_statements(f"fd = os.open('{tmp_path}/model', os.O_WRONLY); os.write(fd, b'new')")
+    (testbed.remote / "temporary").replace(testbed.remote / name)
+    container.run_statements("os.fsync(fd)")
+    testbed.assert_head(b"new", name)
+    testbed.assert_head(b"other")
 
 
 def test_handles_from_before_a_crash_give_errors(testbed):
@@ -231,9 +251,26 @@ def test_crashed_mount_is_replaced_if_its_options_have_changed(testbed):
         (testbed.local / "model").unlink()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the recovery table has no removed directories")
-def test_removed_working_directory_has_attributes_after_a_crash(testbed):
-    job = Job(testbed, "run").run_statements("os.mkdir(path); os.chdir(path); os.rmdir(path)")
+@pytest.mark.parametrize("remover", ["local", "remote"])
+def test_removed_working_directory_has_attributes_after_a_crash(testbed, remover):
+    job = Job(testbed, "run").run_statements("os.mkdir(path); os.chmod(path, 0o751); os.chdir(path)")
+    job.run_statements("before = os.stat('.')")
+    (getattr(testbed, remover) / "run").rmdir()
+    for _ in range(2):
+        testbed.cluster.kill(testbed.local.name)
+        testbed.cluster.restart(testbed.local.name)
+        job.run_statements("now = os.stat('.'); result = [now.st_mode & 0o7777, now.st_nlink]", [0o751, 0])
+        job.run_statements("result = (now.st_ino, now.st_mtime) == (before.st_ino, before.st_mtime)", True)
+        job.run_statements("open('model', 'w')", errno.ENOENT)
+    job.run_statements("os.chdir('..'); os.mkdir('run')")
+
+
+def test_descriptor_from_before_a_crash_reads_no_later_revision(testbed):
+    """It would share the page cache of new opens if its file kept its node ID."""
+    (testbed.remote / "model").write_bytes(b"old" * 4096)
+    job = Job(testbed).run_statements("import contextlib; fd = os.open(path, os.O_RDONLY); os.pread(fd, 3, 0)")
     testbed.cluster.kill(testbed.local.name)
+    (testbed.remote / "model").write_bytes(b"new" * 4096)
     testbed.cluster.restart(testbed.local.name)
-    job.run_statements("os.stat('.')")
+    assert (testbed.local / "model").read_bytes() == b"new" * 4096
+    job.run_statements("with contextlib.suppress(OSError): result = os.pread(fd, 3, 0) == b'new' or None")

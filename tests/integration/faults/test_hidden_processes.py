@@ -87,17 +87,6 @@ def start_waiting_editor(testbed, directory):
     return job
 
 
-def test_mount_refuses_a_root_that_its_user_may_not_search(testbed):
-    os.chown(testbed.remote.directory, FIRST_UID, FIRST_UID)
-    testbed.remote.directory.chmod(0o700)
-    prefix = make_capability_prefix("dac_override", "dac_read_search")
-    command, mountpoint = make_mount_command(testbed, prefix, {"mount.subdirectory": testbed.remote.directory.name})
-    result = call_in_process(subprocess.run, ["timeout", "30", *command], capture_output=True, text=True)
-    assert result.returncode == 1
-    assert "needs search permission" in result.stderr
-    assert str(mountpoint) not in Path("/proc/self/mounts").read_text()
-
-
 def start_hidepid_mount(testbed):
     command, mountpoint = make_mount_command(testbed, [*HIDDEN_PIDS, *WITHOUT_PTRACE])
     mount = testbed.exit_stack.enter_context(subprocess.Popen(command))
@@ -443,18 +432,3 @@ def assert_truncating_close_waits(job, interceptor):
 def test_program_named_ls_gets_an_empty_attribute_list(testbed):
     (testbed.local / "model").touch()
     Job(testbed).run_statements("open('/proc/self/comm', 'w').write('ls'); result = os.listxattr(path)", [])
-
-
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the helper cannot search the root")
-def test_close_commits_after_the_root_has_become_unsearchable(testbed):
-    directory = testbed.remote.directory
-    (directory / "model").touch()
-    prefix = make_capability_prefix("dac_override", "dac_read_search")
-    (directory / directory.name).mkdir()  # start_restricted_mount() waits for this path.
-    root = start_restricted_mount(testbed, prefix, {"mount.subdirectory": directory.name}).parent
-    os.chown(root, FIRST_UID, FIRST_UID)
-    root.chmod(0o700)
-    file = testbed.open_file(root / "model", os.O_WRONLY)
-    BackgroundCall(file.write, 0, b"new").result()
-    file.close()
-    testbed.assert_head(b"new")
