@@ -20,5 +20,16 @@ its removal.
 `umount DIR && rmdir DIR`, also if the exiting process cleared it, and `fusermount3` refuses such a directory. Recreating the directory before
 each mount would fail the job's writes too, but detaches what other namespaces have mounted on it.
 
+**Limit.** A language model that did not write this checked it. The kernel crosses into a mount only when a path enters its mountpoint, so a call that
+starts in the covered directory sends the mount no request. Only a change of that directory can stop it. These are the three that exist, tried on Linux 7.3:
+
+| Change after mounting | A job of root | Another user's job | Side effect |
+|---|---|---|---|
+| Remove the write bits | Saves | `EACCES` | `fusermount3` needs that permission for the next mount, also after a kill |
+| `rmdir` | Saves | Saves | It fails with `EBUSY` |
+| The immutable flag | `EPERM` | `EPERM` | `rmdir` after `umount` gives `EPERM` |
+
+So no default stops such a job without failing one that works today. The remedy is `--immutable-mountpoint`.
+
 **Tests.** `test_mount_does_not_hide_what_a_job_saved_before_it` in `tests/integration/faults/test_mount_life_cycle.py`, and
 `test_job_in_the_covered_directory_does_not_save_to_the_local_disk`, an expected failure without the flag.
