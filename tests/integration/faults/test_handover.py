@@ -174,14 +174,19 @@ def test_policies_hold_across_a_handover(testbed):
     for name in ("always", "fsync"):
         (testbed.local / name).mkdir()
         testbed.cluster.run("policy", "set", testbed.local / name, f"commit={name}")
-    base = testbed.publish_file("fsync/model", 0)
+    testbed.publish_file("fsync/first", 0)
+    with (testbed.remote / "fsync/model").open("wb", buffering=0) as file:
+        file.write(base := b"base")
+        os.fsync(file)
     logger = Job(testbed, "always/log").run_statements("file = open(path, 'ab', 0)")
-    saver = Job(testbed, "fsync/model").run_statements(WRITE_DELTA)
+    savers = [Job(testbed, f"fsync/{name}").run_statements(WRITE_DELTA) for name in ("model", "first")]
     hand_over(testbed)
     logger.run_statements("file.write(b'row')")
-    saver.run_statements("os.close(fd)")
+    for saver in savers:
+        saver.run_statements("os.close(fd)")
     wait_until(lambda: (testbed.remote / "always/log").read_bytes() == b"row", "the periodic commit")
     testbed.assert_draft(base, apply_delta(base), "fsync/model")
+    testbed.assert_head(apply_delta(b""), "fsync/first")  # The last close publishes a first save.
 
 
 def test_open_file_of_a_deleted_snapshot_survives_a_handover(testbed):
