@@ -24,10 +24,10 @@ and moved the mount confirmed an unreadable head in 4 of 4 runs. So the new proc
 of each before the file's first fold or commit. If one is missing, the file gives `EIO` and its head stays whole. A further handover carries the list.
 One chunk for each upload pin would not do, since a copy made during the upload has some of them, and reading all would not fit into the pause. Of a tree that was
 already folded only the root is read: as for [commits](moved-prefix-still-accepts-commits.md), a copy that has the last object is taken to have the earlier ones.
+The check was deleted when the handover from 0.3.0 was.
 
 **Cost.** On S3, a handover with unsynced uploads adds one etcd read to its pause, and is refused if the old process cannot reach etcd.
 So is one on a full bucket, if its settings are not the recorded ones, or none are recorded, as at the first upgrade.
 After the upgrade, the `fsync` of 1 GiB with about 900 MiB inherited made 228 requests in place of 1, and took 0.4 s in place of 0.01 s (two runs, local MinIO, a loaded machine).
 
-**Tests.** `test_handover_is_refused_if_its_prefix_lacks_the_uploads`, `test_handover_with_uploads_is_refused_if_the_copy_refuses_puts`,
-and in `make test-upgrade`, `test_upgrade_that_also_moves_the_prefix_confirms_no_unreadable_head` and `test_uploads_of_the_previous_release_commit_only_if_the_prefix_has_them`.
+**Tests.** `test_handover_is_refused_if_its_prefix_lacks_the_uploads` and `test_handover_with_uploads_is_refused_if_the_copy_refuses_puts`.

@@ -1,4 +1,4 @@
-# With `conflict=append`, a save that spans the upgrade gives `ESTALE` (open)
+# With `conflict=append`, a save that spans the upgrade gave `ESTALE`
 
 **Found by** a model that ran the tests of 0.3.0 with an upgrade in the middle of each.
 
@@ -7,7 +7,7 @@
 
 **Cause.** Release 0.3.0 does not record `is_truncating_creation`, so its state lacks it.
 
-**Why it stays.** No fix was built. The new mount cannot tell that save from a positioned write to an empty log. Taking each for a truncation would replace other
+**Why it had no fix.** The new mount cannot tell that save from a positioned write to an empty log. Taking each for a truncation would replace other
 hosts' rows with no error.
 
-**Test.** `test_creation_that_spans_the_upgrade_replaces_another_save_with_conflict_append`, an expected failure in `make test-upgrade`.
+**End.** No release since 0.4.0 takes over a mount of 0.3.0, so no save can span that upgrade. The test went with the code for that handover.

@@ -86,7 +86,7 @@ Status hand_over_mount(const std::filesystem::path& directory, const ClusterProc
   const auto add_name = [&](const Error& error) { return Error{error.code, node.name + " " + error.message}; };
   while (!TRY(daemon.poll_readiness().transform_error(add_name))) sleep_unless_stopped(Duration(5), {});
   if (old_process) old_process->wait_for_exit(make_deadline(kExitTimeout));
-  // Saves the successor as the node's process, which is all that release 0.3.0 reads.
+  // Saves the successor as the node's process.
   return update_cluster_state(directory, [](ClusterState&) { return Status(); });
 }
 
@@ -94,7 +94,7 @@ Status hand_over_mount(const std::filesystem::path& directory, const ClusterProc
 // taken the mount over serves jobs before it listens, so a refused connection is no reason to stop it.
 Result<std::optional<ClusterProcess>> wait_for_handover_socket(const std::filesystem::path& directory,
                                                                const std::string& name, const CallContext& context) {
-  // A new process removes the socket just before it creates its own. A mount of 0.2.0 has none.
+  // A new process removes the socket just before it creates its own.
   constexpr Duration kMaxSocketAbsence = std::chrono::seconds(1);
   Deadline absence_deadline = Deadline::max();
   for (size_t poll_count = 0;; ++poll_count) {

@@ -23,6 +23,8 @@ class Overlay {
   // Starts the upload of every staged byte, and commits nothing. Returns true if no upload or fold is running or due.
   // A file that has failed permanently keeps its staged bytes.
   bool drain_staging() EXCLUDES(mutex_);
+  // During the pause, a background fold that has failed is not repeated, and so is not due. Its ranges stay uploaded.
+  void set_retries_paused(bool is_paused) { resources_.are_retries_paused = is_paused; }
 
   ChunkReferenceTable& get_references() { return resources_.references; }
 

@@ -17,6 +17,7 @@ struct OverlayResources {
   const OverlayServices services;
   MemoryBudget budget;
   ChunkReferenceTable references;
+  std::atomic<bool> are_retries_paused = false;  // See Overlay::set_retries_paused().
   // Tree nodes have their own threads, so that a commit does not queue behind the data of later epochs.
   ThreadPool tree_pool{"tree", kTreeThreadCount};
   ThreadPool upload_pool;

@@ -101,11 +101,6 @@ struct StateCodec<overlay::WritePipeline> {
       }
       if (state.is_fold_scheduled) archive.record_failure("a fold is running");
       archive.transfer_field("state", state);
-      // Release 0.3.0 lacks this field, and TransferableSession::check_upload_location().
-      bool is_upload_location_checked = !archive.is_loading();
-      archive.transfer_field("is_upload_location_checked", is_upload_location_checked);
-      if (archive.should_create() && !is_upload_location_checked)
-        state.unverified_chunks = state.layers.list_uploaded_chunks();
     });
   }
 };

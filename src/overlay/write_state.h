@@ -41,8 +41,9 @@ struct WriteState {
     const Timestamp cut_mtime = layers.get_cut_mtime().value_or(mtime);
     return cut_mtime == touch_time ? get_wall_time() : cut_mtime;
   }
-  bool needs_background_fold(const RangeLimits& limits) const {
-    return !permanent_error && !is_fold_scheduled && (discarded_commit || layers.needs_fold(limits));
+  bool needs_background_fold(const RangeLimits& limits, bool are_retries_paused) const {
+    if (permanent_error || is_fold_scheduled || (has_fold_failed && are_retries_paused)) return false;
+    return discarded_commit || layers.needs_fold(limits);
   }
   // Whether each change up to `cut` is committed, or is in `draft`.
   bool is_saved(ChangeNumber cut) const { return layers.is_committed(cut) || (draft && draft->last_change >= cut); }
@@ -64,6 +65,7 @@ struct WriteState {
   std::optional<WriterId> writer;  // The only writer since the last cut; kUnknownWriter if there were several.
   bool refuses_changes = false;    // The last cut has been taken.
   bool is_fold_scheduled = false;  // Keeps a second task out of the pool's queue.
+  bool has_fold_failed = false;    // The last one in the background.
 
   store::PutTrace put_trace;  // Since the last flush.
   SteadyClock::time_point last_progress_time;
@@ -79,8 +81,6 @@ struct WriteState {
   SteadyClock::time_point previous_composition_time;
   SteadyClock::time_point composition_time;
   SteadyClock::time_point last_step_time;
-  // Uploads of a process of release 0.3.0, whose S3 prefix is unknown. No fold or commit starts before they are read.
-  std::vector<format::ChunkRef> unverified_chunks;
   std::optional<SavedDraft> draft;
 };
 

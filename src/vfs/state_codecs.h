@@ -215,7 +215,7 @@ struct StateCodec<vfs::HandleList> {
   }
 };
 
-// Not carried: has_marked_stores_, which is a cache.
+// Not carried: has_marked_stores_, which is a cache, and is_key_missing_.
 template <>
 struct StateCodec<vfs::UnsyncedWriteMarker> {
   static void transfer(StateArchive& archive, vfs::UnsyncedWriteMarker& self) {
@@ -260,7 +260,7 @@ struct StateCodec<vfs::DiscardRecorder> {
   }
 };
 
-// Not carried: closers_, crashed_mappings_. log_ is written again, because release 0.3.0 has none.
+// Not carried: closers_, crashed_mappings_. log_ is written again.
 template <>
 struct StateCodec<vfs::DiscardTable> {
   static void transfer(StateArchive& archive, vfs::DiscardTable& self) WHILE_IDLE {
@@ -349,7 +349,7 @@ struct StateCodec<vfs::DataPath> {
 // Needs the OpenHandles as a context. Not carried, because they have no state while the mount is idle: name_locks_,
 // close_detector_, opener_, publisher_, attributes_, resolver_, names_, lock_validator_, control_queries_, authors_.
 //
-// snapshots_ and prefetcher_ are caches.
+// copy_guard_ and empty_files_ have none either. snapshots_ and prefetcher_ are caches.
 template <>
 struct StateCodec<vfs::Filesystem> {
   static void transfer(StateArchive& archive, vfs::Filesystem& self) {

@@ -1,26 +1,8 @@
 #include "vfs/state_transfer.h"
 
-#include <ranges>
-
-#include "base/procfs.h"
 #include "vfs/state_codecs.h"
 
 namespace sparsefs::vfs {
-
-void record_missing_writers(InodeTable& inodes, const OpenHandles& handles) {
-  std::vector<FileHandlePointer> writers;
-  for (const FileHandlePointer& handle : handles.files | std::views::values) {
-    if (!is_open_for_writing(handle->get_open_flags()) || !handle->check_usable()) continue;
-    const InodeState state = inodes.get_state(*handle->get_node());
-    if (state.open.file && !state.open.writer_credentials) writers.push_back(handle);
-  }
-  for (const FileHandlePointer& handle : writers) {
-    const Caller& opener = handle->get_opener();
-    std::vector<uint32_t> group_ids = procfs::read_status(opener.thread_id).value_or(procfs::TaskStatus()).group_ids;
-    group_ids.push_back(opener.gid);
-    inodes.get_names().record_writer(*handle->get_node(), opener.uid, std::move(group_ids), /*is_after_removal=*/false);
-  }
-}
 
 void StateTransfer::prepare_save(const CallContext& context) {
   // The new process checks the registration, and may have a configuration that reaches etcd where this one does not.
@@ -56,7 +38,6 @@ Result<OpenHandles> StateTransfer::load_state(std::string_view state, const Call
   archive.transfer_value(filesystem_);
   TRY(archive.finish());
   TRY(session_.check_adopted_uploads());
-  record_missing_writers(filesystem_.get_inodes(), handles);
   return handles;
 }
 
@@ -66,6 +47,7 @@ void StateTransfer::resume() {
 }
 
 void StateTransfer::set_paused(bool is_paused) {
+  overlay_.set_retries_paused(is_paused);
   filesystem_.get_committer().get_periodic_committer().set_paused(is_paused);
   filesystem_.get_data_path().get_prefiller().set_paused(is_paused);
 }

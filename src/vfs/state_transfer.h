@@ -43,7 +43,4 @@ class StateTransfer {
   metadata::TransferableSession& session_;
 };
 
-// Part of a load. Release 0.3.0 has no InodeState::Open::writer_credentials, but its handles name their openers.
-void record_missing_writers(InodeTable& inodes, const OpenHandles& handles);
-
 }  // namespace sparsefs::vfs

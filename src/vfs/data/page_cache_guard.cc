@@ -44,9 +44,7 @@ Status PageCacheGuard::apply_cached_write(ByteRange range, const Apply& apply) {
   MutexLock lock(mutex_);
   const Status status = apply(range);
   // A write of a whole page fills it with no read, so no stale mark may remain on that page without an invalidation.
-  // Release 0.3.0, whose marks a handover carries, also marked ranges that were not cached.
-  const bool has_stale_marks = status && (mark_stale(range) || stale_.overlaps(range) || older_stale_.overlaps(range));
-  if (has_stale_marks) add_bounded(deferred_, range);
+  if (status && mark_stale(range)) add_bounded(deferred_, range);
   mark_cached(range);
   return status;
 }

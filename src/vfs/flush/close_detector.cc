@@ -5,7 +5,6 @@
 #include <future>
 
 #include "base/metrics.h"
-#include "base/procfs.h"
 #include "vfs/inode/handle.h"
 
 namespace sparsefs::vfs {
@@ -21,17 +20,16 @@ constexpr size_t kScanThreadCount = 2;
 constexpr size_t kHolderThreadCount = 32;
 
 // Whether a descriptor of the file could be in a process that the scan did not inspect: an opener, or one that started
-// late enough to inherit it. A handle from release 0.3.0 has no time, and counts as opened at `start_tick_count`.
-bool may_have_hidden_descriptor(ProcessInspector& processes, KernelInode& node, const FileReferences& references,
-                                uint64_t start_tick_count) {
+// late enough to inherit it.
+bool may_have_hidden_descriptor(ProcessInspector& processes, KernelInode& node, const FileReferences& references) {
   std::set<ThreadId> opener_ids;
   const auto may_be_hidden = [&, own_uid = geteuid()](const FileHandle& handle) {
     const Caller& opener = handle.get_opener();
     const OpenerFacts& facts = handle.get_opener_facts();
     opener_ids.insert(opener.thread_id);
-    const uint64_t open_tick_count = facts.open_tick_count != 0 ? facts.open_tick_count : start_tick_count;
-    return !facts.is_traceable || (references.uninspected_start_time >= open_tick_count && opener.uid != own_uid) ||
-           references.untraceable_start_time >= open_tick_count;
+    return !facts.is_traceable ||
+           (references.uninspected_start_time >= facts.open_tick_count && opener.uid != own_uid) ||
+           references.untraceable_start_time >= facts.open_tick_count;
   };
   return node.get_handles().has_handle(may_be_hidden) || std::ranges::any_of(opener_ids, [&](ThreadId thread_id) {
            const Visibility visibility = processes.get_visibility(thread_id);
@@ -59,7 +57,6 @@ CloseDetector::CloseDetector(const Environment& environment, InodeTable& inodes)
       kernel_cache_(environment.services.kernel_cache),
       processes_(environment.services.processes),
       inodes_(inodes),
-      start_tick_count_(procfs::get_tick_count()),
       holder_pool_("proc-holder", kHolderThreadCount),
       scan_pool_("proc-scan", kScanThreadCount) {}
 
@@ -93,7 +90,7 @@ void CloseDetector::wait_for_reopen(KernelInode& node, const std::stop_token& st
 void CloseDetector::release_closed_node(KernelInode& node, const FileReferences& references, uint64_t open_count,
                                         Duration release_timeout) {
   if (references.has_descriptor || may_have_writable_mapping(node, references)) return;
-  const bool is_certain = !may_have_hidden_descriptor(processes_, node, references, start_tick_count_);
+  const bool is_certain = !may_have_hidden_descriptor(processes_, node, references);
   if (is_certain && (references.has_private_mapping || references.has_shared_mapping)) {
     inodes_.supersede_closed_node(node, open_count);
     if (inodes_.is_superseded(node)) return;

@@ -42,7 +42,6 @@ class CloseDetector {
   KernelCache& kernel_cache_;
   ProcessInspector& processes_;
   InodeTable& inodes_;
-  const uint64_t start_tick_count_;
   Mutex mutex_;
   std::optional<Scan> next_scan_ GUARDED_BY(mutex_);
   ThreadPool holder_pool_;

@@ -85,7 +85,6 @@ def test_fixed_kernel_maps_any_descriptor(testbed, tmp_path, release, config):
 
 @pytest.mark.parametrize("is_defective", [False, True])
 def test_handover_keeps_the_mappings_that_were_negotiated(testbed, tmp_path, is_defective):
-    """Release 0.3.0 negotiated them on every kernel."""
     base = testbed.publish_file(size=SIZE)
     mount = MountWithRelease(testbed, tmp_path / "release", DEFECTIVE_RELEASE if is_defective else FIXED_RELEASE)
     mount.hand_over(FIXED_RELEASE if is_defective else DEFECTIVE_RELEASE)

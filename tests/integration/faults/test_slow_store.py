@@ -159,6 +159,34 @@ def test_draft_outlasts_a_brief_denial_of_its_tree(start_s3_cluster, proxy):
     assert len(denied_requests) == 5
 
 
+def test_handover_succeeds_while_a_background_fold_is_denied(start_s3_cluster, proxy):
+    cluster = start_s3_cluster(
+        {"mount.compression": False, "mount.write_memory_size": "1MiB", "mount.handover_timeout": "20s"}
+    )
+    contents = generate_bytes(5500 * KIB)  # Enough ranges to start a fold, and too few to block a write.
+    marker = b"only file data has this."
+    denied_requests = []
+
+    def deny_tree(request):
+        if request.method == "PUT" and "/chunks/" in request.target and marker not in request.body:
+            denied_requests.append(request)
+            return 403, format_error_document("AccessDenied")
+
+    proxy.intercept = deny_tree
+    expected = bytearray(len(contents))
+    with (cluster.mounts[0] / "file").open("wb", buffering=0) as file:
+        try:
+            file.truncate(len(contents))
+            for offset in range(0, len(contents), KIB):
+                expected[offset : offset + 100] = piece = marker + contents[offset : offset + 76]
+                os.pwrite(file.fileno(), piece, offset)
+            wait_until(lambda: denied_requests, "the fold")
+            cluster.restart("mount-0")
+        finally:
+            proxy.intercept = lambda request: None
+    assert (cluster.mounts[1] / "file").read_bytes() == expected
+
+
 def test_access_denied_fails_fsync_long_before_the_timeout(start_s3_cluster, proxy):
     cluster = start_s3_cluster()
     with (cluster.mounts[0] / "file").open("wb", buffering=0) as file:

@@ -1,5 +1,4 @@
 #include "vfs/file_committer_fixture.h"
-#include "vfs/state_transfer.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -54,19 +53,6 @@ TEST_F(FileOpenerTest, OpenSucceedsIfADiscardFollowsEachOfItsLookups) {
     EXPECT_EQ(unwrap(host.read_text(handle)), "Yase");
     filesystem.release_handle(*handle);
   }
-}
-
-TEST_F(FileOpenerTest, OpenByRootDoesNotAuthorizeAHandleWithoutRecordedCredentials) {
-  const ProcessId process = host.start_process();
-  const KernelInodePointer node = unwrap(host.open_file(process, name, O_RDONLY))->get_node();
-  InodeTable& inodes = host.get_filesystem().get_inodes();
-  OpenHandles handed_over;
-  handed_over.files[1] =
-      std::make_shared<FileHandle>(node, inodes.get_file(*node), Caller{.uid = 1}, O_WRONLY, HandleMode::kDirect, 0);
-  record_missing_writers(inodes, handed_over);
-  unwrap(host.open_file(process, name, O_WRONLY));
-  EXPECT_FALSE(metadata::can_redirect_change(inodes.get_state(*node).get_authorized_permissions(),
-                                             {.mode = 0600, .uid = 0, .gid = 2}));
 }
 
 }  // namespace
