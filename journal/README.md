@@ -11,11 +11,14 @@ models.
 - [The mount's logic outside the FUSE handlers](vfs-module.md)
 - [Only a requested flush moves the head](unfinished-saves.md)
 - [Which changes of a killed writer to commit](killed-writers.md)
-- [Directory policies](directory-policies.md)
+- [The flush rules as one pure function](flush-transition-function.md)
+- [Transactions](transactions.md)
+- [Directory policies](directory-policies.md), and [first saves with `commit=fsync`](first-saves.md)
 - [Resolving every path as it is now](path-resolution.md)
 - [One etcd request for a whole path](path-prefetch.md)
 - [One kernel inode per base revision](kernel-inodes.md)
-- [Locks between hosts](file-locks.md)
+- [Locks between hosts](file-locks.md), [the tokens of lost ones](lock-tokens.md), and [LMDB as a policy](lmdb-policy.md)
+- [Timeouts on the monotonic clock](monotonic-waits.md)
 - [Mappings beside direct writes](page-cache-coherence.md)
 - [Mappings and exits that no request reports](mappings-and-exits.md)
 - [Calls that change nothing](calls-without-changes.md)
@@ -76,6 +79,7 @@ models.
 
 ## The store
 
+- [Reserving the space of a rebuild](rebuild-reserve.md)
 - [Where to encode, and the chunk size](erasure-coding.md)
 - [Placement that moves the minimum of data](placement.md)
 - [Two candidate nodes for each fragment, and a wider code](two-candidates.md)
