@@ -64,7 +64,12 @@ void check_store_node(const store::NodeReport& node, HealthReport& report) {
   if (!node.status->disk_error.empty()) {
     report.problems.push_back(std::format("Store node {} refuses writes: {}.", name, node.status->disk_error));
   } else if (!node.status->accepts_puts && node.member.state == store::ServerState::kActive) {
-    report.problems.push_back(std::format("Store node {} refuses writes: its disk is full.", name));
+    const uint64_t reserve_bytes = node.status->rebuild_reserve_bytes;
+    report.problems.push_back(std::format(
+        "Store node {} refuses writes: its disk is full{}.", name,
+        reserve_bytes == 0
+            ? ""
+            : std::format(", apart from {} that are reserved for rebuilds", format_byte_size(reserve_bytes))));
   }
   if (node.status->damaged_fragment_count > 0) {
     report.problems.push_back(std::format("Store node {} has {} damaged fragments that wait for repair.", name,
