@@ -210,8 +210,11 @@ def test_prefix_is_bound_to_one_cluster(start_s3_cluster, minio, prefix):
     owner = start_s3_cluster(mounts=1)
     publish_file(owner.mounts[0] / "file", MIB)
     expected_objects = list_objects_outside_log(owner, minio, prefix)
-    empty = start_s3_cluster(mounts=0)
-    assert "belongs to another cluster" in run_failing_command(empty, "gc")
+    with pytest.raises(RuntimeError, match="belongs to another cluster"):
+        start_s3_cluster(mounts=0)
+    empty = start_s3_cluster({"store.backend": "nodes"}, mounts=0)  # Without nodes it gets no filesystem.
+    uses_bucket = {"store.backend": "s3"}
+    assert "belongs to another cluster" in run_failing_command(empty, "gc", uses_bucket)
     foreign = start_s3_cluster({"s3.prefix": f"foreign/{prefix}"}, mounts=1)
     assert "does not hold this cluster's marker" in run_failing_command(foreign, "gc", {"s3.prefix": prefix})
     assert "check s3.endpoint, s3.bucket and s3.prefix" in run_failing_command(owner, "gc", {"s3.prefix": "mistyped"})
@@ -221,9 +224,9 @@ def test_prefix_is_bound_to_one_cluster(start_s3_cluster, minio, prefix):
     marker_key = f"{prefix}/cluster.json"
     marker = json.loads(minio.send_request("GET", marker_key))
     minio.send_request("PUT", marker_key, json.dumps(marker | {"version": 2}).encode())
-    assert "format version 2" in run_failing_command(empty, "gc")
+    assert "format version 2" in run_failing_command(empty, "gc", uses_bucket)
     minio.send_request("DELETE", marker_key)
-    assert "belongs to another cluster" in run_failing_command(empty, "gc")
+    assert "belongs to another cluster" in run_failing_command(empty, "gc", uses_bucket)
 
 
 def test_running_collector_stops_deleting_when_the_marker_changes(start_s3_cluster, minio, prefix):

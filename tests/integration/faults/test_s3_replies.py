@@ -64,7 +64,7 @@ def test_truncated_listing_is_retried(start_s3_cluster, proxy):
     for command in (["gc"], ["metadata", "backup"]):
         result = cluster.run_with_config(*command, check=False)
         assert result.returncode == 0, result.stderr
-    assert len(truncated_targets) == 3, "the chunks, the backups and the owner counter"
+    assert len(truncated_targets) == 1, "the chunks; the metadata log has the list of backups"
 
 
 @pytest.mark.parametrize(("status", "code"), [(403, "InvalidTokenId"), (499, "ClientDisconnected")])

@@ -231,7 +231,7 @@ def test_forced_removal_that_does_not_fit_keeps_the_drafts(start_cluster, parity
     publish_file(cluster.mounts[0] / "checkpoint", size)
     cluster.kill("store-0")
     output = cluster.run_with_config("nodes", "remove", "store-0", "--force").stdout
-    assert f"the hosts can fill {50 * (parity_count + 1)}.0 MiB" in output
+    assert f"the hosts can fill {50 * (parity_count + 1) * 31 / 32:.1f} MiB" in output  # The rest is for the log.
     cluster.restart(*(f"store-{index + 1}" for index in range(parity_count + 1)))  # Repair skips new fragments.
     cluster.add_node("maintenance")
     wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
