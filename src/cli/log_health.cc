@@ -1,5 +1,6 @@
 #include "cli/log_health.h"
 
+#include "etcd/restore_generation.h"
 #include "maintenance/log/log_comparison.h"
 #include "metadata/log_keys.h"
 
@@ -39,6 +40,12 @@ Status check_metadata_log(const Connection& connection, const CallContext& conte
   if (!state && state.error().code != ErrorCode::kNotFound) {
     report.problems.push_back("Commits and renames wait, because the metadata log is unreachable: " +
                               state.error().message);
+    return {};
+  }
+  if (state && !state->generation_id.empty() &&
+      state->generation_id != TRY(etcd::read_restore_generation(*connection.etcd, context)).random_id) {
+    report.problems.emplace_back(
+        "Commits and renames fail, because the metadata log in the chunk store belongs to another etcd cluster.");
     return {};
   }
   if (!has_checkpoint) {

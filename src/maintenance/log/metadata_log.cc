@@ -27,6 +27,13 @@ void handle_outcome(std::string_view task, const Status& status, bool& has_faile
   if (has_failed) sleep_unless_stopped(retry_delay, stop_token);
 }
 
+// An older release may have filled the space of the log. With no checkpoint, a recovery would have to write one. The
+// chunk of this test is garbage at once.
+Status check_checkpoint_space(store::ChunkStore& store, const CallContext& context) {
+  if (TRY(store.get_usage(context)).available_bytes >= format::kMaxChunkSize) return {};
+  return store.put(1, format::VerifiedBlocks::create_chunk(Buffer::copy_from(std::vector<uint8_t>(kMiB))), context);
+}
+
 }  // namespace
 
 MetadataLog::MetadataLog(net::HttpClient& http, etcd::KeyValueStore& etcd, store::StoreOptions store_options)
@@ -57,11 +64,13 @@ Status MetadataLog::confirm_record(const etcd::LogPosition& record, const CallCo
 
 Status MetadataLog::prepare_store(const CallContext& context) {
   if (etcd_.get_format_version() >= etcd::kMinLogFormatVersion) return {};
-  if (const auto format = metadata::read_format_state(etcd_, context); !has_error_code(format, ErrorCode::kNotFound)) {
-    if (!TRY(format).needs_anchor || !format->outdated_processes.empty()) return {};
-  }
+  const auto format = metadata::read_format_state(etcd_, context);
+  const bool has_filesystem = !has_error_code(format, ErrorCode::kNotFound);
+  if (has_filesystem && (!TRY(format).needs_anchor || !format->outdated_processes.empty())) return {};
   const CallContext attempt = context.with_timeout(kPreparationTimeout);
-  const Status preparation = TRY(open_writer(attempt))->get_services().anchor.prepare_store(attempt);
+  const LogServices& services = TRY(open_writer(attempt))->get_services();
+  Status preparation = services.anchor.prepare_store(attempt);
+  if (preparation && has_filesystem) preparation = check_checkpoint_space(services.store, attempt);
   if (!preparation) {
     spdlog::log(has_failed_preparation_.exchange(true) ? spdlog::level::debug : spdlog::level::warn,
                 "the format version stays below {}: {}", etcd::kMinLogFormatVersion, preparation.error().message);
