@@ -15,6 +15,7 @@ Of n nodes, r = min(m, n − k − m) can be replaced. More than m losses destro
 | Each node lets the hosts fill (n − r) / (n − f) of it, with f nodes missing | Worked through, and not built. It assumes evenly filled nodes. Three nodes with three copies are 90% full, and a fourth is added: the limit falls from 100% to 75%, so adding a node stops every save. A replaced, empty disk does the same until its data has moved back, which takes hours |
 | The host sends that limit with each put | The same, and hosts of the previous release send none |
 | **One budget for the cluster, divided in proportion to each node's free space** | Built. The free space of the reachable nodes must stay above the capacity of the r − f largest. In the example the hosts keep their 30% of a node |
+| The same, and a second budget within each rack if no rack is spare | Built, and removed. It keeps the spread over racks after a loss. But a language model that tested it added the first node of a second rack to a store that was 80% full: the first rack then had to reserve a third, and the free space fell from 13 to 8 MiB where 0.4.0 showed 32. Without it, a rebuild that fills its rack continues in the others, and saves go on |
 
 Maintenance computes the shares, because it already has every node's heartbeat, the down list and the configured code, and because no rebuild runs without it.
 A node subtracts its share from the capacity and the free space that it reports. So `df`, the pacing of collection, compaction and the alerts needed no change.
@@ -26,7 +27,7 @@ Dropping drafts is deleted, with the three conditions that decided when it was s
 
 ## Cost
 
-The hosts lose r/n of the capacity: nothing with k+m nodes, 25% with eight nodes and 4+2, and 2% with 96. With three racks of three nodes and 4+2 they lose a third.
+The hosts lose r/n of the capacity: nothing with k+m nodes, 25% with eight nodes and 4+2, and 2% with 96. A store that is fuller than that at its upgrade refuses saves until a node is added or data is deleted.
 
 ## What remains
 

@@ -294,3 +294,30 @@ def test_full_node_on_btrfs_is_swept(start_cluster, tmp_path, has_old_index):
         publish_file(cluster.mounts[0] / "model", 32 * MIB)
     finally:
         subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+def test_save_fits_after_the_rebuild_of_a_node_has_filled_its_rack(start_cluster):
+    config = {"store_node.capacity": "32MiB", "store_node.rack": "a", "mount.chunk_size": "256KiB"}
+    config |= {"maintenance.interval": "1s", "maintenance.dead_node_timeout": "2s", "maintenance.repair_rate": 0}
+    config |= {"store.parity_fragments": 1, "mount.io_timeout": "10s"}
+    cluster = start_cluster(stores=2, mounts=1, meta=1, backend="nodes", config=config)
+    for _ in range(2):
+        cluster.add_node("store", {"store_node.rack": "b"})
+    cluster.restart("mount-0", is_cold=True)
+    publish_file(cluster.mounts[0] / "checkpoint", 34 * MIB)  # More than one node can hold.
+    cluster.kill("store-0")
+    wait_until(lambda: list_free_bytes(cluster, ["store-1"])[0] < 4 * MIB, "the rebuild")
+    wait_until(lambda: "loss of a rack" in cluster.run_with_config("fsck", check=False).stdout, "copies in rack b")
+    contents = publish_file(cluster.mounts[0] / "next", 4 * MIB)
+    with cluster.open_cold_mount() as mount:
+        assert (mount / "next").read_bytes() == contents
+
+
+def test_first_node_of_a_second_rack_stops_no_save(start_cluster):
+    config = {"store_node.capacity": "32MiB", "store_node.rack": "a", "mount.chunk_size": "256KiB"}
+    config |= {"maintenance.interval": "1h", "mount.io_timeout": "10s"}  # No data moves.
+    cluster = start_cluster(mounts=1, meta=1, backend="nodes", config=config)
+    publish_file(cluster.mounts[0] / "checkpoint", 24 * MIB)
+    cluster.add_node("store", {"store_node.rack": "b"})
+    wait_until(lambda: all(node["rebuild_reserve_bytes"] for node in run_status(cluster)["store"]), "the reserve")
+    publish_file(cluster.mounts[0] / "next", 2 * MIB)

@@ -49,9 +49,8 @@ TEST(RebuildReserve, OverfullStoreLeavesTheHostsNothing) {
   EXPECT_EQ(compute_available_bytes("----", {1, 2}, {800, 800, 800, 800}), 0);
 }
 
-TEST(RebuildReserve, EachRackHasItsOwnUnlessOneIsSpare) {
-  EXPECT_NEAR(compute_available_bytes("aaabbbccc", {4, 2}, std::vector<uint64_t>(9)), 6 * kCapacity, 9);
-  EXPECT_NEAR(compute_available_bytes("aaabbbcccddd", {4, 2}, std::vector<uint64_t>(12)), 10 * kCapacity, 12);
+TEST(RebuildReserve, RacksDoNotChangeIt) {
+  EXPECT_NEAR(compute_available_bytes("aaabbbccc", {4, 2}, std::vector<uint64_t>(9)), 7 * kCapacity, 9);
 }
 
 TEST(RebuildReserve, CoversTheLargestNode) {
