@@ -25,8 +25,17 @@ every other committed byte, are protected as before.
 the finished rows became data, and the next store to them was a checkpoint edit.
 
 **Second fix.** The mount remembers the revision that the file had when the stores began. After `SIGTERM`, a zero that is a hole in that revision still counts as a
-hole. It forgets the revision at a `write`, a truncation, an `fsync` or `msync`, a close by the file's only process, and the last RELEASE. So a checkpoint that its
-writer has finished is protected as before, with its tensors of zeros, and so is every byte that is not zero.
+hole. It forgets the revision at a `write`, a truncation, an `fsync` or `msync`, a close by the file's only process, and the last RELEASE. Every byte that is not zero is
+protected as before.
+
+**Mistake.** A model that tested this kept an idle `O_RDWR` descriptor open while one job saved a checkpoint and exited. A second job got `SIGTERM` in an edit of its tensor of zeros, which became
+the head; 0.4.0 leaves a draft. Two adjacent committed pages that have only zeros now count as data, because a program has stored to them
+(`test_terminated_edit_of_a_finished_checkpoint_leaves_a_draft_beside_an_idle_opener`). Counting a single page lost rows in 8 of 240 runs of a pool, against none: each of those heads had one page
+of zeros, probably written back between a worker's page fault and its store.
+
+**A regression stays.** Such an edit is still committed if it changes only shorter runs of zeros. That case of the test is an expected failure. `fsync` or `msync` of the checkpoint prevents it.
+
+**Workers that the pool replaces** (`maxtasksperchild=5`) still lost rows in 2 of 30 runs, against 15 with 0.4.0. The cause was not traced.
 
 | Pool of 4 workers with a `memmap` each, 64 rows | Wrong runs of 60 with 0.4.0 | With the fix |
 |---|---|---|

@@ -66,9 +66,40 @@ Result<bool> has_change_in_data(const FileImage& image, const Edit::Contents& co
   return false;
 }
 
-bool changes_nonzero_byte(ByteRange, ByteSpan old_bytes, ByteSpan new_bytes) {
+bool changes_nonzero_byte(ByteSpan old_bytes, ByteSpan new_bytes) {
   return !std::ranges::equal(old_bytes, new_bytes,
                              [](uint8_t old_byte, uint8_t new_byte) { return old_byte == 0 || old_byte == new_byte; });
+}
+
+bool has_only_zeros(ByteSpan bytes) {
+  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+}
+
+// Whether `image` has data, and only zeros, in the whole page at `offset`.
+Result<bool> is_stored_zero_page(const FileImage& image, uint64_t offset, const RangeReader& reader,
+                                 const CallContext& context) {
+  ByteRange page{offset, kPageSize};
+  if (page.end() > image.size) return false;
+  const std::vector<ByteRange> data_ranges = TRY(list_data_ranges(image, page, reader, context));
+  if (data_ranges.size() != 1 || data_ranges.front().length != kPageSize) return false;
+  ResolvedRange resolution = image.resolve_range(page);
+  const Buffer bytes = TRY(reader.read(resolution, page, context));
+  return has_only_zeros(bytes.span());
+}
+
+// Writeback sends only dirty pages, so a program has stored each page of zeros in `base`. The exception is a single
+// page, whose writeback came between a worker's page fault and its store.
+Result<bool> changes_stored_zeros(const FileImage& base, ByteRange range, ByteSpan old_bytes, ByteSpan new_bytes,
+                                  const RangeReader& reader, const CallContext& context) {
+  const uint64_t first_page_index = (kPageSize - range.offset % kPageSize) % kPageSize;
+  for (uint64_t index = first_page_index; index + kPageSize <= range.length; index += kPageSize) {
+    if (!has_only_zeros(old_bytes.subspan(index, kPageSize)) || has_only_zeros(new_bytes.subspan(index, kPageSize)))
+      continue;
+    const uint64_t offset = range.offset + index;
+    if (offset > 0 && TRY(is_stored_zero_page(base, offset - kPageSize, reader, context))) return true;
+    if (TRY(is_stored_zero_page(base, offset + kPageSize, reader, context))) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -89,7 +120,11 @@ Result<bool> changes_base_data(const Edit& edit, const RangeReader& reader, form
     return has_change_in_data(image, contents, changed_ranges, reader, context, is_change);
   };
   if (!edit.origin) return changes_data_of(contents.base);
-  if (TRY(has_change_in_data(contents.base, contents, changed_ranges, reader, context, changes_nonzero_byte)))
+  const auto changes_stored_bytes = [&](ByteRange range, ByteSpan old_bytes, ByteSpan new_bytes) -> Result<bool> {
+    if (changes_nonzero_byte(old_bytes, new_bytes)) return true;
+    return changes_stored_zeros(contents.base, range, old_bytes, new_bytes, reader, context);
+  };
+  if (TRY(has_change_in_data(contents.base, contents, changed_ranges, reader, context, changes_stored_bytes)))
     return true;
   return changes_data_of(
       {.size = edit.origin->size, .trees = std::make_shared<const TreeStack>(1, PinnedTree{*edit.origin})});

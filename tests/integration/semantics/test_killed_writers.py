@@ -130,6 +130,31 @@ def test_terminated_edit_of_the_zeros_of_an_unsynced_checkpoint_leaves_a_draft(t
     assert_unpublished(testbed, bytes(MIB), apply_delta(bytes(MIB), b"half"))
 
 
+@requires_shared_mappings
+@pytest.mark.parametrize(
+    "offset",
+    [
+        pytest.param(MIB // 4, id="page of zeros"),
+        pytest.param(
+            8,
+            id="zeros beside data",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a pool whose parent has the array open makes the same calls"
+            ),
+        ),
+    ],
+)
+def test_terminated_edit_of_a_finished_checkpoint_leaves_a_draft_beside_an_idle_opener(testbed, offset):
+    map_file = f"{OPEN_FILE}; mapping = mmap.mmap(fd, 0)"
+    checkpoint = apply_delta(bytes(MIB), b"weights")
+    Job(testbed).run_statements(f"os.ftruncate(os.open(path, os.O_RDWR | os.O_CREAT), {MIB})").exit_process()
+    Job(testbed).run_statements(OPEN_FILE)
+    Job(testbed).run_statements(f"{map_file}; mapping[:] = b'weights'.ljust({MIB}, bytes(1))").exit_process()
+    editor = Job(testbed).run_statements(f"{map_file}; mapping[{offset}:{offset + 4}] = b'half'")
+    editor.kill_process(signal.SIGTERM)
+    assert_unpublished(testbed, checkpoint, apply_delta(checkpoint, b"half", offset))
+
+
 @pytest.mark.parametrize(
     ("tail", "is_synced"),
     [(b"\0", True), (b"\1", False), (b"\0\0", False), (b"\1\0", False)],
