@@ -61,3 +61,7 @@ At first a death and a failed background commit stored no key: the launcher sees
 checkpoint. But that rotation also succeeded when a supervisor published the interrupted save. Every discard now stores the key
 (`test_rename_on_another_host_reports_the_discard_of_a_killed_writer`, `test_rename_on_another_host_reports_a_failed_background_commit`). The cost is one `EIO` for a
 job that restarts on another host and rotates the file before it has saved it, as on the same host.
+
+That key first named the head at the time of the discard. A model that tested it showed that the late kill of a replaced job, and the loser of `conflict=refuse`, then failed the rename of another host's
+whole save. It now names the writer's base (`test_discard_of_an_older_edit_does_not_fail_the_rename_of_a_later_save`). So a rename on another host still succeeds if the head had moved before the kill,
+and moves that other save, as in 0.4.0.

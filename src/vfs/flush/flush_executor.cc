@@ -337,7 +337,8 @@ void FlushExecutor::resolve_failure() {
   io.replace_pages_and_size();
   const std::optional<DiscardEntry> entry = shared.discards.find_entry(get_inode_id());
   if (!entry || entry->facts.was_written_since) return;
-  marker.mark_failed_close();
+  // After a death or a conflict, another host's later commit is a whole save, whose rename must succeed.
+  marker.mark_failed_close(/*covers_later_head=*/entry->facts.applies_to_later_processes);
   if (auto write = marker.take_missing_write()) shared.missing_keys.add_write(*std::move(write));
 }
 

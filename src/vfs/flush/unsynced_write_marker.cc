@@ -98,14 +98,14 @@ void UnsyncedWriteMarker::remark_late_stores(const InodeState& state, const Call
                              environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit)));
 }
 
-void UnsyncedWriteMarker::try_put_key(UnsyncedCause cause) {
+void UnsyncedWriteMarker::try_put_key(UnsyncedCause cause, bool covers_later_head) {
   // A mount has one key for a file, and that of the policy is the strictest.
   if (node_.get_commit_policy() == CommitPolicy::kFsync) return;
   const CallContext context = environment_.contexts.make_context(Priority::kCommit).with_timeout(kKeyTimeout);
   const InodeState state = inodes_.get_state(node_);
   const bool is_closed = cause == UnsyncedCause::kFailedClose;
   etcd::Sequence base_sequence = state.inode.head.sequence;
-  if (is_closed) {
+  if (covers_later_head) {
     // A head that is read later may be that of a job which has been restarted on another host.
     const auto head_sequence =
         read_head_sequence(state.inode.id, context.with_timeout(environment_.options.resolution_timeout));

@@ -36,8 +36,13 @@ class UnsyncedWriteMarker {
   // precede any commit of the stores.
   void remark_late_stores(const InodeState& state, const Caller& caller);
   // These two are for any policy, and give up after kKeyTimeout. The first follows the discard, and needs no reference.
-  void mark_failed_close() { try_put_key(metadata::UnsyncedCause::kFailedClose); }
-  void mark_background_commit() { try_put_key(metadata::UnsyncedCause::kBackgroundCommit); }
+  // The key applies to this host's base, or with `covers_later_head`, to what another host has committed since.
+  void mark_failed_close(bool covers_later_head) {
+    try_put_key(metadata::UnsyncedCause::kFailedClose, covers_later_head);
+  }
+  void mark_background_commit() {
+    try_put_key(metadata::UnsyncedCause::kBackgroundCommit, /*covers_later_head=*/false);
+  }
   // After a discard. Returns the key that etcd still lacks, if any.
   std::optional<metadata::UnsyncedWrite> take_missing_write();
   // The file is empty, whatever any host has written to an empty base.
@@ -59,7 +64,7 @@ class UnsyncedWriteMarker {
                  metadata::UnsyncedCause cause = metadata::UnsyncedCause::kPolicy, Timestamp publication_deadline = {});
   Status put_key_of_late_stores(const CallContext& context);
   void record_missing_key(const Status& status);
-  void try_put_key(metadata::UnsyncedCause cause);
+  void try_put_key(metadata::UnsyncedCause cause, bool covers_later_head);
 
   const Environment& environment_;
   InodeTable& inodes_;

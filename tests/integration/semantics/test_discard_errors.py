@@ -507,6 +507,22 @@ def test_rename_on_another_host_reports_the_discard_of_a_killed_writer(testbed):
         os.rename(testbed.remote / "model", testbed.remote / "moved")
 
 
+@pytest.mark.parametrize("has_conflict", [False, True], ids=["killed writer", "refused close"])
+def test_discard_of_an_older_edit_does_not_fail_the_rename_of_a_later_save(testbed, has_conflict):
+    if has_conflict:
+        testbed.cluster.run("policy", "set", testbed.remote / "", "conflict=refuse")
+    base = publish_synced_file(testbed)
+    writer = Job(testbed).run_statements(WRITE_DELTA)
+    later_save = publish_synced_file(testbed)
+    if has_conflict:
+        writer.run_statements("os.close(fd)", errno.ESTALE)
+    else:
+        writer.kill_process()
+    testbed.assert_draft(later_save, apply_delta(base))
+    os.rename(testbed.remote / "model", testbed.remote / "moved")
+    testbed.assert_head(later_save, "moved")
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ctime is later than the last logged change")
 def test_crash_is_reported_for_a_replacement_that_has_changed_since(testbed):
     run_events_around_a_crash(testbed, "replace write kill change", is_cold=False)
