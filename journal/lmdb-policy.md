@@ -16,6 +16,8 @@ The hard part was the default. LMDB tries a write lock on byte 0 of its table, a
 | Refuse the read lock that follows a write lock which met another host's | Chosen. `mdb_env_open` fails at once, the mount's log names the policy, and a single host needs no change |
 
 That refusal still looks at the name (`lock.mdb` or `*-lock`), so that other programs can fall back from a write lock to a read lock. The name can no longer grant anything.
+It also needs LMDB's calls: a nonblocking write lock, and then a blocking read lock. At first any pair counted, and a model that tested it got `EOPNOTSUPP` for a reader of `shards-lock` beside a waiting writer.
+Another program that makes those two calls [still gets that error](bugs/mutex-with-reader-table-name.md).
 
 **Measured** with the Python binding of LMDB. Two processes on each of two hosts opened a database, incremented a counter twice and closed it, for 15 s; a third host read the result. One run each, on a loaded machine.
 

@@ -21,5 +21,8 @@ new handle after its first write. The open now waits for that discard.
 [depends on the released lock](lock-file-gives-estale-with-commit-fsync.md). A lock is now granted if the file is empty and the locking handle has itself changed it, since nothing of the
 earlier holder is left.
 
+**Mistake.** That first applied to any lock call, under every policy. A model that tested it let a holder empty the file, lose its lock and lock again. The call succeeded, and the next unlock emptied
+the update of another host; 0.4.0 gives `ESTALE`. It now applies only to a handle's first lock call, with `commit=fsync` (`test_new_lock_does_not_adopt_a_truncation_under_a_lock_that_has_timed_out`).
+
 **Rejected,** by reading. If every truncation to 0 stopped depending on its lock, a later `fsync` could empty the next holder's update. If any handle could take it over, a holder that
 never truncated would read an empty file in place of another host's update (`test_lock_does_not_adopt_the_truncation_of_an_earlier_holder`).

@@ -105,9 +105,10 @@ Result<bool> LockChanger::try_lock_in_cluster(LockedFile& file, LockAttempt& att
       convert_io_result(DatabaseLocks::widen_scope(file.scope, attempt.handle, request, attempt.caller.stop_token)));
   KernelInode& node = *attempt.handle.get_node();
   const bool is_table_lock = databases_.is_table_lock(node, request);
-  if (is_table_lock && request.mode == LockMode::kShared) TRY(check_table_not_remote(node));
+  const bool is_blocking = attempt.wait != nullptr;
+  if (is_table_lock && request.mode == LockMode::kShared && is_blocking) TRY(check_table_not_remote(node));
   Result<bool> is_granted = try_extend_grant(file, attempt, locks.get_cluster_range(request, scope));
-  if (is_table_lock && request.mode == LockMode::kExclusive && is_granted)
+  if (is_table_lock && request.mode == LockMode::kExclusive && is_granted && (*is_granted || !is_blocking))
     inodes_.get_locks().set_table_remote(node, !*is_granted);
   // A connection locks the database only once, so no later call would show it the writes to another kernel inode.
   if (is_granted.value_or(false) && (scope == LockScope::kSingleHost || is_table_lock) &&
@@ -124,8 +125,8 @@ Result<bool> LockChanger::try_lock_in_cluster(LockedFile& file, LockAttempt& att
   return true;
 }
 
-// LMDB takes a refused write lock for a table in shared memory, and joins it under a read lock. Its mutex would then
-// admit a writer on each host.
+// If its nonblocking write lock is refused, LMDB assumes a table in shared memory, and joins it under a blocking read
+// lock. Its mutex would then admit a writer on each host.
 Status LockChanger::check_table_not_remote(KernelInode& node) {
   const InodeState state = inodes_.get_state(node);
   if (!state.open.is_table_remote || node.is_locked()) return {};
@@ -166,9 +167,13 @@ Result<bool> LockChanger::try_extend_grant(LockedFile& file, LockAttempt& attemp
   }
   const InodeState state = inodes_.get_state(*node);
   const InodeState::Open& open = state.open;
-  // A file that this handle has emptied, as a shell does with its lock file, has nothing left of an earlier holder.
-  if (!open.lock_key.empty() && open.lock_key != file.fencing_key && has_changes(open) &&
-      (open.file->get_state().size > 0 || !committer_.has_written(attempt.handle))) {
+  // With commit=fsync, no close commits the truncation of a shell's lock file. If this handle has emptied the file
+  // before its first lock call, nothing of an earlier holder is left. A later truncation may depend on a lost lock.
+  const auto is_emptied_lock_file = [&] {
+    return node->get_commit_policy() == metadata::CommitPolicy::kFsync && attempt.is_first_of_handle &&
+           open.file->get_state().size == 0 && committer_.has_written(attempt.handle);
+  };
+  if (!open.lock_key.empty() && open.lock_key != file.fencing_key && has_changes(open) && !is_emptied_lock_file()) {
     return make_error(ErrorCode::kStale, "inode {} has changes that were made under an earlier lock", file.inode_id);
   }
   // Another node of the file may have committed under this grant.

@@ -14,6 +14,7 @@ struct LockAttempt {
   const Caller& caller;
   metadata::LockWait* wait = nullptr;
   std::optional<FileLock> local_conflict;  // Of the last try; absent if another host was in the way.
+  bool is_first_of_handle = !handle.has_requested_lock();
 };
 
 // Applies one change to the locks of a file. A grant takes the key and then checks the base. A release flushes, and

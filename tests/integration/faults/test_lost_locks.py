@@ -98,6 +98,29 @@ def test_holder_whose_lock_has_timed_out_cannot_remove_or_move_the_next_update(t
     holder.run_statements("os.rename(path, path + '~'); os.unlink(path + '~')")
 
 
+def test_new_lock_does_not_adopt_a_truncation_under_a_lock_that_has_timed_out(testbed):
+    holders = {}
+    for policy in ("close", "fsync"):
+        (testbed.remote / policy).mkdir()
+        (testbed.remote / policy / "model").write_bytes(b"first")
+        testbed.cluster.run("policy", "set", testbed.remote / policy, f"commit={policy}")
+        holders[policy] = Job(testbed, f"{policy}/model")
+        holders[policy].run_statements(f"lock = os.open(path, os.O_RDWR); {LOCK}; os.ftruncate(lock, 0)")
+    testbed.cluster.pause(testbed.local.name)
+    try:
+        for policy in holders:
+            with (testbed.remote / policy / "model").open("r+b", buffering=0) as file:
+                wait_for_lock(file)
+                file.write(b"later")
+                fcntl.flock(file, fcntl.LOCK_UN)
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+    for policy, holder in holders.items():
+        holder.run_statements("fcntl.flock(lock, fcntl.LOCK_UN)", errno.ESTALE)
+        holder.run_statements(LOCK, errno.ESTALE).exit_process()
+        testbed.assert_head(b"later", f"{policy}/model")
+
+
 def replace_under_lock(mount):
     with (mount / "model").open("rb") as lock_file:
         wait_for_lock(lock_file)

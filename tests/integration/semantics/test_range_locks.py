@@ -6,10 +6,11 @@ import fcntl
 import mmap
 import os
 import sqlite3
+import time
 
 import pytest
 
-from support.file_model import expect_errno, requires_shared_mappings
+from support.file_model import BackgroundCall, expect_errno, requires_shared_mappings
 from support.jobs import Job
 from support.locks import find_conflict, lock_description, try_lock
 
@@ -160,6 +161,37 @@ def test_second_host_cannot_join_an_lmdb_reader_table_without_the_policy(testbed
         lock_description(descriptor, fcntl.LOCK_UN)
     assert try_lock(lock_description, remote, fcntl.LOCK_EX, 0, 1)
     lock_description(remote, fcntl.LOCK_SH, 0, 1)
+
+
+@pytest.mark.parametrize("is_blocking", [False, True])
+def test_read_lock_on_a_first_byte_is_refused_only_after_the_calls_of_lmdb(testbed, is_blocking):
+    """LMDB's write lock is nonblocking, and its read lock is blocking."""
+    (testbed.remote / "shards-lock").touch()
+    reader, remote_reader = open_on_each_host(testbed, "shards-lock")
+    writer = testbed.open_file(testbed.local / "shards-lock").descriptor
+    lock_description(remote_reader, fcntl.LOCK_SH, 0, 1)
+    if not is_blocking:
+        assert not try_lock(lock_description, writer, fcntl.LOCK_EX, 0, 1)
+        assert try_lock(lock_description, reader, fcntl.LOCK_SH, 0, 1)
+        return
+    write_lock = BackgroundCall(lock_description, writer, fcntl.LOCK_EX, 0, 1).wait_until_blocked()
+    time.sleep(0.5)  # For its first try.
+    try:
+        lock_description(reader, fcntl.LOCK_SH, 0, 1)
+    finally:
+        for descriptor in (reader, remote_reader):
+            lock_description(descriptor, fcntl.LOCK_UN)
+        write_lock.result()
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the refused write lock is recorded for the whole host")
+def test_read_lock_on_a_first_byte_is_granted_after_the_refused_write_lock_of_another_descriptor(testbed):
+    (testbed.remote / "shards-lock").touch()
+    reader, remote_reader = open_on_each_host(testbed, "shards-lock")
+    lock_description(remote_reader, fcntl.LOCK_SH, 0, 1)
+    writer = testbed.open_file(testbed.local / "shards-lock").descriptor
+    assert not try_lock(lock_description, writer, fcntl.LOCK_EX, 0, 1)
+    lock_description(reader, fcntl.LOCK_SH, 0, 1)
 
 
 def test_second_of_two_lmdb_writers_gets_estale(testbed):
