@@ -34,4 +34,7 @@ In each pair the mount gets the same requests and the same signal. P has mapped 
 
 A prototype that took every killed opener for the author protected all three, and made a draft of the finished worker's stores. Run the job under `sparsefs edit`.
 
+**Open.** A model that checked these pairs found none for an `O_RDWR` handle whose process has no mapping. The search for mappers would tell that case apart, and was not tried
+(`test_killed_mapped_edit_keeps_a_synced_head_beside_an_opener_without_a_mapping`, an expected failure).
+
 **Tests.** `test_stores_after_the_close_of_a_killed_process_keep_a_synced_head` and `test_killed_reader_without_a_descriptor_does_not_fail_an_edit`.

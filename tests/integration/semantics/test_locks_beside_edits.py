@@ -152,6 +152,22 @@ def test_killed_mapped_edit_under_a_range_lock_keeps_a_synced_head(testbed):
 
 
 @requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any other writable handle disables the protection")
+@pytest.mark.parametrize(
+    "statements",
+    [MAP_AND_EDIT_RECORD, f"{OPEN_FILE}; mapping = mmap.mmap(fd, 0); os.closerange(3, 100); mapping[:4] = b'edit'"],
+    ids=["range lock", "closed descriptor"],
+)
+def test_killed_mapped_edit_keeps_a_synced_head_beside_an_opener_without_a_mapping(testbed, statements):
+    base = publish_synced_file(testbed)
+    opener = Job(testbed).run_statements(OPEN_FILE)
+    Job(testbed).run_statements(statements).kill_process()
+    opener.exit_process()
+    wait_until(lambda: len(testbed.get_log()) > 1, "the commit or the draft")
+    testbed.assert_head(base)
+
+
+@requires_shared_mappings
 def test_stores_under_a_range_lock_of_a_worker_that_its_pool_terminates_are_committed(testbed):
     base = publish_synced_file(testbed)
     Job(testbed).run_statements(MAP_AND_EDIT_RECORD).kill_process(signal.SIGTERM)
