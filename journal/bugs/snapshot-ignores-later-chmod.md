@@ -14,3 +14,7 @@ the owner at the time of the snapshot are exempt, so they can undo a mistaken `c
 **Limit.** A removed file has no present permissions. Delete the snapshot to hide it.
 
 **Test.** `test_chmod_hides_a_file_in_a_snapshot_from_all_but_its_owner`.
+
+**Two gaps, found by another language model and fixed.** `sparsefs.clone` of a snapshot's directory checked only the modes in the snapshot. And the edit of a directory gives its
+files new inodes, so the check found the replaced file or none. It now follows the path through replaced and removed directories, at the cost of reading each ancestor.
+The tests are in `test_edit_permissions.py`.

@@ -1,6 +1,7 @@
 #include "vfs/control/snapshot_view.h"
 
 #include "maintenance/backup/snapshot_manager.h"
+#include "metadata/edit/edit_collection.h"
 #include "vfs/inode/inode_description.h"
 #include "vfs/names/permission_checker.h"
 
@@ -11,6 +12,32 @@ Inode make_entry_inode(Inode inode, etcd::Sequence snapshot_id) {
   inode.head = {.revision = inode.head.revision, .sequence = snapshot_id, .is_synced = true};
   inode.policy = inode.own_policy = {};
   return inode;
+}
+
+// Also knows the top directory of `tree` and its ancestors.
+std::optional<EntryName> find_original_name(const maintenance::SnapshotTree& tree, InodeId id) {
+  if (auto name = tree.find_name(id)) return name;
+  const std::vector<metadata::PathComponent>& path = tree.get_root().origin.value().path;
+  const auto component = std::ranges::find(path, id, &metadata::PathComponent::id);
+  if (component == path.end()) return std::nullopt;
+  return EntryName{component == path.begin() ? metadata::kRootInodeId : std::prev(component)->id, component->name};
+}
+
+// Returns inode `id` of `tree` as it is now, or the inode at its path if it was removed or an edit has replaced its
+// directory.
+Result<Inode> find_successor(metadata::Namespace& directory_tree, const maintenance::SnapshotTree& tree, InodeId id,
+                             const CallContext& context) {
+  Result<Inode> present = directory_tree.get_inode(id, context);
+  const std::optional<EntryName> name = find_original_name(tree, id);
+  if (!name) return present;
+  if (!has_error_code(present, ErrorCode::kNotFound)) {
+    const InodeId directory_id = S_ISDIR(TRY(present).mode) ? id : name->parent;
+    const Result<bool> is_replaced = metadata::is_in_previous_state(directory_tree.get_etcd(), directory_id, context);
+    if (has_error_code(is_replaced, ErrorCode::kNotFound) || !TRY(is_replaced)) return present;
+  }
+  const Inode parent = TRY(find_successor(directory_tree, tree, name->parent, context));
+  if (!S_ISDIR(parent.mode)) return make_error(ErrorCode::kNotFound, "a file has replaced directory {}", name->parent);
+  return directory_tree.lookup({parent.id, name->name}, context);
 }
 
 }  // namespace
@@ -90,18 +117,23 @@ Result<std::vector<metadata::DirectoryEntry>> SnapshotView::list_directory(Kerne
 Status SnapshotView::check_present_access(const Inode& inode, uint32_t access_bits, const Caller& caller) {
   if (caller.uid == 0 || caller.uid == inode.uid) return {};
   const ContextFactory contexts = make_contexts(caller.stop_token);
-  Result<Inode> present = directory_tree_.get_inode(inode.id, contexts.make_context());
-  if (has_error_code(present, ErrorCode::kNotFound)) {
-    const auto name = TRY(manager_->load_tree_by_id(inode.head.sequence, contexts))->find_name(inode.id);
-    if (name) present = directory_tree_.lookup(*name, contexts.make_context());
-  }
-  if (has_error_code(present, ErrorCode::kNotFound) || (TRY(present).mode & S_IFMT) != (inode.mode & S_IFMT)) return {};
-  const metadata::Permissions permissions = present->get_permissions();
-  if (permissions == inode.get_permissions() ||
-      PermissionChecker(processes_, caller).has_access(permissions, access_bits))
-    return {};
-  return make_error(ErrorCode::kPermissionDenied, "the present mode of inode {} refuses uid {}", present->id,
-                    caller.uid);
+  const auto check_access = [&](const Result<Inode>& present) -> Status {
+    if (has_error_code(present, ErrorCode::kNotFound) || (TRY(present).mode & S_IFMT) != (inode.mode & S_IFMT))
+      return {};
+    const metadata::Permissions permissions = present->get_permissions();
+    if (permissions == inode.get_permissions() ||
+        PermissionChecker(processes_, caller).has_access(permissions, access_bits)) {
+      return {};
+    }
+    return make_error(ErrorCode::kPermissionDenied, "the present mode of inode {} refuses uid {}", present->id,
+                      caller.uid);
+  };
+  const auto tree = TRY(manager_->load_tree_by_id(inode.head.sequence, contexts));
+  const Result<Inode> successor = find_successor(directory_tree_, *tree, inode.id, contexts.make_context());
+  TRY(check_access(successor));
+  if (successor && successor->id == inode.id) return {};
+  // A file may have been moved out of its directory before an edit replaced that.
+  return check_access(directory_tree_.get_inode(inode.id, contexts.make_context()));
 }
 
 Result<metadata::PinnedInode> SnapshotView::pin_file(const Inode& inode, const CallContext& context) {

@@ -38,6 +38,25 @@ Result<bool> is_published(const EditCall& call) {
          edit.result_id;
 }
 
+// Only the working copy is published, so the edit would drop the data of another entry beside it, such as NAME.npy or
+// NAME-wal. An empty file, such as a lock file, has none. Requires the writes to be settled.
+Status check_no_other_output(const EditCall& call, uint64_t part_index) {
+  for (std::string after;;) {
+    const auto page =
+        TRY(call.directory_tree.list_directory(call.edit.get_part_id(part_index), after, call.make_context()));
+    for (const auto& [name, inode] : page) {
+      if (name == call.edit.target.name || (S_ISREG(inode.mode) && inode.head.revision.size == 0)) continue;
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the edit has left {} beside the working copy of {}, which it cannot publish: remove it, or edit "
+          "their directory",
+          quote_name(name), quote_name(call.edit.target.name));
+    }
+    if (page.size() < metadata::kDirectoryPageSize) return {};
+    after = page.back().name;
+  }
+}
+
 // Returns the working copy of each part, or the clones, once their heads have all their writes.
 Result<std::vector<Part>> settle_parts(const EditCall& call) {
   const metadata::Edit& edit = call.edit;
@@ -63,8 +82,11 @@ Result<std::vector<Part>> settle_parts(const EditCall& call) {
   std::vector<EditedFile> files;
   files.reserve(parts.size());
   for (const Part& part : parts) files.push_back({part.inode_id, part.index});
-  if (parts.front().is_directory) files = TRY(list_part_files(call, 0));
+  // Each of several parts has been synced by its own host.
+  if (edit.part_count == 1) files = TRY(list_part_files(call, 0));
   TRY(settle_writes(call, files));
+  TRY(call.mount.pool.run_parallel(edit.part_count, kEditConcurrency,
+                                   [&](size_t index) { return check_no_other_output(call, index); }));
   return parts;
 }
 

@@ -121,12 +121,28 @@ class PartCommitter {
     };
     const format::MergedChanges changes = TRY(format::merge_revisions(
         call_.services.trees, base_revision, parts, read_extents, call_.mount.pool, call_.make_context()));
+    if (edit_.part_count > 1) TRY(check_no_new_hole(base_revision, changes));
     const CallContext limit = call_.contexts.make_pass_context();
     const overlay::PinnedTree tree = TRY(overlay::TreeComposer(overlay.get_options(), overlay.get_services(),
                                                                std::make_shared<overlay::LazyUploadPin>(), limit)
                                              .apply_edits({start}, changes.edits, changes.size));
     request.revision = tree.revision;
     request.upload_pins = tree.pins.list_upload_pins();
+    return {};
+  }
+
+  // A rank that empties its copy and sets the size again, as numpy.memmap does with "w+", zeroes the slices of the
+  // others. A slice that they rewrite with its old bytes is no change, so those zeros would win with no conflict.
+  Status check_no_new_hole(const format::Revision& base, const format::MergedChanges& changes) const {
+    for (const format::RangeEdit& edit : changes.edits) {
+      if (edit.chunk || edit.range.offset >= std::min(changes.size, base.size)) continue;
+      const auto extents = TRY(call_.services.trees.find_extents(base, edit.range, call_.make_context()));
+      if (extents.empty()) continue;
+      return make_error(ErrorCode::kConflict,
+                        "a rank has truncated {} or punched a hole at offset {}, which another rank may have written "
+                        "with its old bytes: open the working copy without truncation",
+                        quote_name(edit_.target.name), edit.range.offset);
+    }
     return {};
   }
 

@@ -101,6 +101,12 @@ Result<TreeState> read_snapshot_tree(const EditCall& call, const Inode& top, Sna
     }
   }
   TRY(call.check_source(tree));
+  TRY(call.mount.pool.run_parallel(tree.entries.size(), kEditConcurrency, [&](size_t index) -> Status {
+    Inode inode = tree.entries[index].inode;
+    if (!S_ISREG(inode.mode) && !S_ISDIR(inode.mode)) return {};
+    inode.head.sequence = snapshot_id;
+    return snapshots.check_present_access(inode, S_ISDIR(inode.mode) ? S_IROTH | S_IXOTH : S_IROTH, call.caller);
+  }));
   return tree;
 }
 

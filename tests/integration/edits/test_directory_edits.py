@@ -161,3 +161,28 @@ def test_writer_that_outlives_the_edit_cannot_change_the_directory(testbed, tree
     writer.close()
     write_at(copy / "b", 0, b"bad")
     assert read_tree(testbed.cold / "tree") == {**FILES, "a": b"new a"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/directory-edit-strands-open-writer.md")
+def test_fsync_of_a_file_that_was_open_during_the_edit_reaches_its_path_or_fails(testbed, tree):
+    writer = testbed.open_file(tree / "a", expected=b"old a")
+    writer.write(0, b"new")
+    try:
+        with sparsefs.edit(tree) as copy:
+            (copy / "b").write_bytes(b"new b")
+        os.fsync(writer.descriptor)
+    except OSError:
+        return
+    testbed.assert_head(b"new a", "tree/a")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/directory-edit-detaches-snapshots.md")
+def test_snapshot_follows_the_rename_of_an_edited_directory(testbed, tree):
+    testbed.cluster.run("snapshot", "create", tree, "best")
+    with sparsefs.edit(tree):
+        pass
+    moved_tree = tree.rename(tree.with_name("moved"))
+    names = os.listdir(moved_tree / ".sparsefs/snapshots")
+    moved_tree.rename(tree)
+    testbed.cluster.run("snapshot", "delete", tree, "best")
+    assert names == ["best"]

@@ -1,5 +1,6 @@
 """An edit lets a user do what that user could do in place, and nothing more."""
 
+import contextlib
 import errno
 import os
 
@@ -122,3 +123,50 @@ def test_read_only_bind_mount_refuses_an_edit(testbed, tmp_path):
     with expect_errno(errno.EROFS):
         edit_file(tmp_path / "model")
     testbed.assert_history(b"old")
+
+
+@pytest.fixture
+def snapshot(testbed):
+    """A snapshot of the public file `run/nested/model`, as a path on the local host."""
+    directory = testbed.remote / "run"
+    write_tree(directory, {"nested/model": b"weights"})
+    testbed.cluster.run("snapshot", "create", directory, "best")
+    yield testbed.local / "run/.sparsefs/snapshots/best"
+    testbed.cluster.run("snapshot", "delete", directory, "best")
+
+
+@pytest.mark.parametrize("name", ["nested", "nested/model"])
+def test_clone_of_a_snapshot_obeys_a_later_chmod(testbed, user, snapshot, name):
+    testbed.local.directory.chmod(0o777)
+    user.call(sparsefs.clone, snapshot, testbed.local / "public")
+    (testbed.remote / "run" / name).chmod(0o700)
+    assert user.get_errno(sparsefs.clone, snapshot, testbed.local / "private") == errno.EACCES
+
+
+@pytest.mark.parametrize("name", ["nested", "nested/model"])
+@pytest.mark.parametrize("edit_count", [1, 2], ids=["previous state", "collected state"])
+def test_chmod_after_an_edit_of_the_directory_applies_to_its_snapshots(testbed, user, snapshot, name, edit_count):
+    for _ in range(edit_count):
+        edit_file(testbed.remote / "run", "nested/model")
+    testbed.cluster.run_with_config("gc")
+    assert user.call((snapshot / "nested/model").read_bytes) == b"weights"
+    (testbed.remote / "run" / name).chmod(0o700)
+    assert user.get_errno((snapshot / "nested/model").read_bytes) == errno.EACCES
+
+
+def move_into_failed_edit(path):
+    with contextlib.suppress(InterruptedError), sparsefs.edit(path.with_name("new")) as copy:
+        path.rename(copy)
+        raise InterruptedError
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/edit-collection-ignores-modes.md")
+def test_collection_of_an_edit_removes_no_file_that_its_user_could_not_remove(testbed, user):
+    tree = testbed.local / "tree"
+    write_tree(tree, {"protected/model": b"weights"})
+    for path in (tree, tree.parent):
+        path.chmod(0o777)
+    assert user.get_errno(os.unlink, tree / "protected/model") == errno.EACCES
+    user.try_call(move_into_failed_edit, tree)
+    testbed.cluster.run_with_config("gc")
+    assert b"weights" in read_tree(testbed.remote.directory).values()

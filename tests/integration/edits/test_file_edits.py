@@ -267,3 +267,21 @@ def test_clone_copies_a_file_a_revision_a_tree_and_a_snapshot(testbed):
         sparsefs.clone(directory / "shard", testbed.local / "0")
     with expect_errno(errno.EXDEV):
         sparsefs.clone(testbed.remote / "0", testbed.local / "other")
+
+
+@pytest.mark.parametrize("script", ['echo weights > "$1.data"', 'mkdir "$1.shards"'])
+def test_output_beside_the_working_copy_is_refused(testbed, script):
+    base = testbed.publish_file()
+    result = run_edit(testbed, testbed.local / "model", "sh", "-c", f'echo > "$1"; {script}', "sh", "{}", check=False)
+    assert result.returncode == 1 and "beside the working copy" in result.stderr
+    testbed.assert_history(base)
+
+
+def test_open_file_beside_the_working_copy_is_refused_unless_it_is_empty(testbed):
+    base = testbed.publish_file()
+    with expect_errno(errno.EINVAL), sparsefs.edit(testbed.local / "model") as copy:
+        testbed.open_file(copy.with_name("model-wal"), os.O_RDWR | os.O_CREAT).write(0, b"transaction")
+    with sparsefs.edit(testbed.local / "model") as copy:
+        testbed.open_file(copy.with_name("model.lock"), os.O_RDWR | os.O_CREAT)
+        copy.write_bytes(b"new")
+    testbed.assert_history(base, b"new")

@@ -225,3 +225,30 @@ def test_more_parts_than_one_transaction_has_conditions(testbed):
     run_concurrently(lambda start: [make_part(index) for index in range(start, 130, 10)], range(10))
     assert run_merge(testbed, 130).returncode == 0
     testbed.assert_history(base, patch_bytes(base, *writes))
+
+
+@pytest.mark.parametrize("truncating_ranks", [{0}, {0, 1}], ids=["first rank", "every rank"])
+def test_rank_that_truncates_its_copy_does_not_zero_an_unchanged_slice(testbed, truncating_ranks):
+    base = testbed.publish_file(size=2 * MIB)
+
+    def write_slice(rank, copy):
+        if rank in truncating_ranks:
+            with copy.open("wb") as file:
+                file.truncate(len(base))
+        write_at(copy, rank * MIB, base[rank * MIB :][:MIB])
+
+    errors = run_ranks(testbed, 2, "model", write_slice)
+    assert [type(error) for error in errors] == [sparsefs.ConflictError] * 2
+    testbed.assert_history(base)
+
+
+@pytest.mark.parametrize("size", [MIB, 4 * MIB])
+def test_ranks_may_resize_their_copies(testbed, size):
+    base = testbed.publish_file(size=2 * MIB)
+
+    def write_slice(rank, copy):
+        os.truncate(copy, size)
+        write_at(copy, 4 * rank, b"rank")
+
+    assert run_ranks(testbed, 2, "model", write_slice) == [None] * 2
+    testbed.assert_head(patch_bytes(base, (0, b"rankrank"))[:size].ljust(size, b"\0"))

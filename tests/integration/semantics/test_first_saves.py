@@ -229,3 +229,17 @@ def test_rename_publishes_a_repeated_save_beside_an_idle_child(testbed):
     )
     (testbed.local / "tmp").rename(testbed.local / "model")
     testbed.assert_head(b"complete")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-save-reads-as-empty-or-zeros.md")
+def test_tar_does_not_archive_an_unpublished_file_as_empty(testbed):
+    write_unpublished_file(testbed.local / "run/model", b"weights")
+    result = subprocess.run(["tar", "-c", "run"], cwd=testbed.remote / "", capture_output=True, check=False)
+    assert result.returncode != 0 or b"weights" in result.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-save-reads-as-empty-or-zeros.md")
+def test_new_file_that_is_sized_and_then_filled_does_not_read_as_zeros(testbed):
+    script = "truncate -s 7 model && printf weights | dd of=model conv=notrunc"
+    subprocess.run(["sh", "-c", script], cwd=testbed.local / "", check=True)
+    assert subprocess.run(["cat", testbed.remote / "model"], capture_output=True, check=False).stdout != bytes(7)
