@@ -1,6 +1,7 @@
 """With `commit=fsync`, a close stores a draft or fails, and the last close publishes a first save."""
 
 import errno
+import fcntl
 import os
 import shutil
 import subprocess
@@ -8,7 +9,7 @@ import subprocess
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import MIB, expect_errno, generate_bytes
+from support.file_model import MIB, expect_errno, generate_bytes, get_errno
 from support.jobs import Job, sync_path, write_unpublished_file
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
@@ -229,6 +230,23 @@ def test_rename_publishes_a_repeated_save_beside_an_idle_child(testbed):
     )
     (testbed.local / "tmp").rename(testbed.local / "model")
     testbed.assert_head(b"complete")
+
+
+def test_move_by_sendfile_keeps_an_unpublished_file_and_a_lock_needs_no_contents(testbed, tmp_path):
+    write_unpublished_file(testbed.local / "run/model", b"weights")
+    with expect_errno(errno.EIO):
+        shutil.move(testbed.remote / "run/model", tmp_path)
+    with (testbed.remote / "run/model").open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+    sync_path(testbed.local / "run/model")
+    testbed.assert_head(b"weights", "run/model")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-save-reads-as-empty-or-zeros.md")
+def test_unpublished_file_stays_unreadable_without_its_policy(testbed):
+    write_unpublished_file(testbed.local / "run/model", b"weights")
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=inherit")
+    assert get_errno((testbed.remote / "run/model").read_bytes) == errno.EIO
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-save-reads-as-empty-or-zeros.md")
