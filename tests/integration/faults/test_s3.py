@@ -22,6 +22,7 @@ from harness.cluster import BINARY, Cluster, format_overrides, verify_delta_cycl
 from harness.minio_server import ACCESS_KEY, SECRET_KEY
 from harness.s3_proxy import S3Proxy, format_error_document
 from support.cold_files import KIB, MIB, CounterDelta, check_range, publish_file, run_in_threads
+from support.etcd_members import kill_members, replace_disk
 from support.maintenance_support import assert_committed, collect_garbage, get_maintenance_metric, run_fsck
 from support.s3_fixtures import list_objects_outside_log
 
@@ -212,8 +213,11 @@ def test_prefix_is_bound_to_one_cluster(start_s3_cluster, minio, prefix):
     expected_objects = list_objects_outside_log(owner, minio, prefix)
     with pytest.raises(RuntimeError, match="belongs to another cluster"):
         start_s3_cluster(mounts=0)
-    empty = start_s3_cluster({"store.backend": "nodes"}, mounts=0)  # Without nodes it gets no filesystem.
-    uses_bucket = {"store.backend": "s3"}
+    empty = start_s3_cluster({"s3.prefix": f"empty/{prefix}"}, mounts=0)
+    kill_members(empty, ["meta-0"])
+    replace_disk(empty, "meta-0")
+    empty.restart("meta-0")
+    uses_bucket = {"s3.prefix": prefix}
     assert "belongs to another cluster" in run_failing_command(empty, "gc", uses_bucket)
     foreign = start_s3_cluster({"s3.prefix": f"foreign/{prefix}"}, mounts=1)
     assert "does not hold this cluster's marker" in run_failing_command(foreign, "gc", {"s3.prefix": prefix})

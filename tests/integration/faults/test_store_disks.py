@@ -176,7 +176,8 @@ def test_save_that_fits_before_the_loss_of_m_nodes_fits_after_their_rebuild(star
 
 @pytest.mark.parametrize("change", ["drain", "parity"])
 def test_planned_change_leaves_the_reserve(start_cluster, change):
-    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
+    """Each node has 50 MiB beside the space of the metadata log."""
+    config = {"store_node.capacity": "52852KiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
     cluster = start_cluster(
         stores=4, mounts=1, meta=1, maintenance=0, backend="nodes", config=config | {"maintenance.interval": "1s"}
     )
