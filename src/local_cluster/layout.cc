@@ -159,7 +159,6 @@ Status prepare_local_cluster(const std::filesystem::path& directory, const Clust
                       *counts.meta_count, state.count_nodes(Role::kMeta));
   }
 
-  if (is_new) TRY(write_file(directory / kFormatRequestName, std::to_string(counts.store_count.value_or(0))));
   const size_t old_store_count = state.count_nodes(Role::kStore);
   TRY(grow_role(state, Role::kStore, counts.store_count, "--stores"));
   TRY(grow_role(state, Role::kMaintenance, counts.maintenance_count, "--maintenance"));
@@ -175,6 +174,7 @@ Status prepare_local_cluster(const std::filesystem::path& directory, const Clust
   if (is_new) {
     TRY(ensure_certificate_authority(directory / "ca"));
     TRY(issue_host_certificate(directory / "ca", {state.host}, directory / "tls"));
+    TRY(write_file(directory / kFormatRequestName, std::to_string(store_count)));
   }
   if (!settings.empty()) TRY(write_file(config_path, config_text));
   return save_cluster_state(directory, state);

@@ -88,7 +88,7 @@ Result<LogRecovery::Target> LogRecovery::inspect_etcd(const LogState& state) {
 
 Result<LogRecovery::Target> LogRecovery::prepare_etcd(bool overwrite) {
   const LogState state = TRY(read_log());
-  const Target target = TRY(inspect_etcd(state));
+  Target target = TRY(inspect_etcd(state));
   if (target.has_filesystem && target.relation != LogRelation::kIsBehind && !overwrite) {
     return make_error(ErrorCode::kExists, "the etcd cluster already holds a filesystem");
   }

@@ -75,12 +75,13 @@ Result<RecoveryStore> open_nodes(const store::StoreOptions& options, net::HttpCl
   const bool has_node_keys = TRY(etcd.execute(read, context)).get_count(copies) > 0;
   auto store = std::make_unique<store::ClusterStore>(http, etcd, map, options.get_scheme());
   store->use_reserve();
-  return RecoveryStore{std::move(store),
-                       store::open_node_anchor(
-                           http, map, [map](const CallContext&) { return map; }, options.parity_fragments),
-                       {keys::kStorePlacement, map.serialize()},
-                       offers.has_log,
-                       offers.count > 0 || has_node_keys};
+  return RecoveryStore{
+      std::move(store),
+      store::open_node_anchor(
+          http, map, [map](const CallContext&) { return PlacementMap(map); }, options.parity_fragments),
+      {keys::kStorePlacement, map.serialize()},
+      offers.has_log,
+      offers.count > 0 || has_node_keys};
 }
 
 Result<RecoveryStore> open_bucket(const store::StoreOptions& options, net::HttpClient& http, etcd::KeyValueStore& etcd,

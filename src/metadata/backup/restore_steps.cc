@@ -35,6 +35,7 @@ etcd::Sequence choose_sequence_offset(etcd::Sequence highest_known) {
 
 std::vector<etcd::Operation> make_filesystem_deletions(const std::vector<std::string>& retained_prefixes) {
   std::vector<etcd::Operation> deletions;
+  deletions.reserve(retained_prefixes.size() + 1);
   std::string range_begin = keys::kAll;
   for (const std::string& prefix : retained_prefixes) {
     deletions.emplace_back(etcd::Delete{std::exchange(range_begin, etcd::get_prefix_end(prefix)), prefix});
