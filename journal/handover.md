@@ -16,12 +16,35 @@ The new process takes the old one's registration and lock holder, so no key in e
 The old one stops deleting pins before it saves; the new one starts only when it is told that it owns the mount. The old
 process decides that alone, so a timeout cannot leave two owners.
 
-The state is about 35 classes. One function per class both saves and loads, and structs are carried field by field through
-Boost.PFR, so a new field cannot be forgotten; for classes, a test compares the members with the codec. Fields are named.
-One that the loader does not know refuses the handover, which turns a rename or a downgrade into a message and not into
-lost state. Policies added six class members and a timer while this was being written.
+### The form of the state
 
-State that is easy to overlook: the lookup record between the LOOKUP and the OPEN of one system call, the remainder of a
+The first form was an archive of the object graph. Each of 35 classes befriended a codec that saved its private members under their
+own names, and the archive followed pointers. That was short, but it made 141 private members a wire format: a rename refused
+the next live upgrade, and no test said so.
+
+| Option | Verdict |
+|---|---|
+| Keep the archive, and give each member a fixed name | Still 41 friends, and the format is nowhere to be read |
+| A schema language, such as protobuf | A new build tool, and a second copy of `Inode`, `FlushState` and every other plain struct |
+| One plain struct, with an index in place of each pointer | Chosen |
+
+`fuse::MountState` has the nodes, handles, pins, uncommitted trees, flush states and locks. Each class copies its part in
+`export_state()` and `import_state()`. An `ObjectTable` for each type numbers the shared objects, so the export saves users before
+what they use, and the import goes the other way. It is more code than the archive, since each member is now named three times.
+
+Plain structs such as `InodeState` are part of it as they are, so a new field of one cannot be forgotten. A few of them also have a
+pointer, such as the pins of a `CommitRequest`. The export moves that into an index beside the struct, and the encoder refuses a
+pointer that is left. For classes, a test compares the members with the export function.
+
+The encoding is unchanged, because the files of `GrantDirectory` have it too. Fields are named. One that the input lacks keeps its
+default, and one that the reader does not know refuses the handover, which turns a downgrade into a message and not into lost state.
+A test lists every field, type and enumerator of the struct, and compares that with the list of its version and revision. One
+number would not do: each release adds fields, and each new version is a cold restart. So an addition raises only the revision, and
+the test checks that every earlier list of the version is still contained in the new one. It cannot see a change of meaning.
+
+### What is easy to forget
+
+The state includes the lookup record between the LOOKUP and the OPEN of one system call, the remainder of a
 `write()` that the kernel has split, and the page cache guard's stale ranges. A handle's number was its address, which means
 nothing in the next process and can collide there; its top 16 bits now name the process that made it.
 

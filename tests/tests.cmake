@@ -32,6 +32,9 @@ foreach(directory ${test_directories})
   endif()
 endforeach()
 
+set_source_files_properties(tests/unit/fuse/mount_state_test.cc PROPERTIES
+  COMPILE_DEFINITIONS SPARSEFS_LAYOUT_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/unit/fuse/mount_state_layouts")
+
 # The model test spans several modules.
 file(GLOB model_sources CONFIGURE_DEPENDS tests/model/*.cc)
 add_executable(model_test ${model_sources} tests/unit/vfs/simulated_host.cc)

@@ -7,9 +7,8 @@
 
 namespace sparsefs::fuse {
 
-// Names the layout of everything that one process of a mount passes to the next. A new field whose default suits a
-// mount of the previous release needs no new version. A change of a field's type or meaning does, and so does a
-// renumbered enumerator.
+// Names the layout of everything that one process of a mount passes to the next: the MountState, the RecoveryTable and
+// the messages. A process refuses any other version. fuse/mount_state.h says which changes need no new one.
 inline constexpr std::string_view kStateVersion = "sparsefs mount state 2";
 
 // What every process that serves one FUSE connection must agree on.

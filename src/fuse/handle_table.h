@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fuse/recovery_table.h"
-#include "vfs/state_transfer.h"
+#include "vfs/handover/state_transfer.h"
 
 namespace sparsefs::fuse {
 

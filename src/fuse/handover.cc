@@ -6,9 +6,10 @@
 #include <iostream>
 
 #include "base/process.h"
-#include "base/state_archive.h"
+#include "base/struct_codec.h"
 #include "fuse/dentry_cache.h"
 #include "fuse/local_socket.h"
+#include "fuse/mount_state.h"
 #include "fuse/raw_request.h"
 #include "net/inherited_listeners.h"
 
@@ -32,13 +33,7 @@ constexpr Duration kMinRoundTime{500};
 constexpr Duration kMaxRoundTime{5000};
 
 // The descriptors that accompany the state.
-enum TransferredFile : size_t { kDevice, kKernelState, kFilesystemState, kRecoveryTable, kTransferredFileCount };
-
-struct KernelState {
-  ConnectionState connection;
-  std::vector<std::string> unanswered_requests;
-  SteadyClock::time_point freeze_time;
-};
+enum TransferredFile : size_t { kDevice, kMountState, kRecoveryTable, kTransferredFileCount };
 
 std::filesystem::path get_socket_path(const std::filesystem::path& data_directory) {
   return data_directory / "handover.socket";
@@ -57,7 +52,7 @@ Error describe_refusal(const Error& cause) {
 Result<uint64_t> request_node_count(const MountOptions& options) {
   const File socket = TRY(connect_to_mount_process(options.data_directory));
   TRY(send_local_message(socket, kNodeCountRequest));
-  return load_state<uint64_t>(TRY(receive_local_message(socket, {make_deadline(kMessageTimeout)})).text);
+  return decode_struct<uint64_t>(TRY(receive_local_message(socket, {make_deadline(kMessageTimeout)})).text);
 }
 
 // The freeze takes time in proportion to the inodes that the kernel knows, which a dataset can make millions.
@@ -83,17 +78,17 @@ Result<LocalMessage> request_state(const File& socket, const std::stop_token& st
 }
 
 Result<std::unique_ptr<KernelSession>> load_mount(Server& server, vfs::StateTransfer& transfer,
-                                                  const std::vector<File>& files, KernelState kernel_state,
+                                                  const std::vector<File>& files, MountState state,
                                                   const std::filesystem::path& mountpoint) {
-  TRY(check_same_identity(kernel_state.connection.identity, server.connection.identity));
-  auto session = TRY(KernelSession::adopt(server, std::move(kernel_state.connection), files[kDevice], mountpoint));
-  const std::string state = TRY(read_memory_file(files[kFilesystemState]));
-  server.handles.inherit_handles(server.connection.process_number,
-                                 TRY(transfer.load_state(state, {make_deadline(kRegistrationCheckTimeout)})));
+  TRY(check_same_identity(state.connection.identity, server.connection.identity));
+  auto session = TRY(KernelSession::adopt(server, std::move(state.connection), files[kDevice], mountpoint));
+  server.handles.inherit_handles(
+      server.connection.process_number,
+      TRY(transfer.load_state(state.filesystem, {make_deadline(kRegistrationCheckTimeout)})));
   const RecoveryTable::Contents recovery = TRY(RecoveryTable::read_contents(files[kRecoveryTable]));
   for (const auto& [node_id, directory] : recovery.directories) server.recovery_table.set_directory(node_id, directory);
   for (const auto& [node_id, file] : recovery.files) server.recovery_table.set_file(node_id, file);
-  server.workers.add_inherited_requests(std::move(kernel_state.unanswered_requests));
+  server.workers.add_inherited_requests(std::move(state.unanswered_requests));
   return session;
 }
 
@@ -184,7 +179,7 @@ Status HandoverServer::serve_client(const File& client, const std::stop_token& s
     return send_local_message(client, kStateVersion, descriptors);
   }
   if (request->text == kNodeCountRequest) {
-    return send_local_message(client, TRY(save_state(server_.filesystem.get_inodes().count_nodes())));
+    return send_local_message(client, TRY(encode_struct(server_.filesystem.get_inodes().count_nodes())));
   }
   if (request->text != kTransferRequest) return make_error(ErrorCode::kUnsupported, "the request is unknown");
   transfer_.prepare_save(context.with_timeout(kRegistrationCheckTimeout));
@@ -199,14 +194,16 @@ Status HandoverServer::hand_over(const File& client, const std::stop_token& stop
   TRY(drain_mount(client, stop_token));
   const auto freeze_time = SteadyClock::now();
   std::vector<std::string> requests = TRY(server_.gate.freeze());
-  const File kernel_state =
-      TRY(write_memory_file(TRY(save_state(KernelState{server_.connection, std::move(requests), freeze_time}))));
-  const std::string state =
+  vfs::SavedFilesystem filesystem =
       TRY(transfer_.save_state(server_.handles.list_handles(), {make_deadline(kRegistrationCheckTimeout)}));
-  const File filesystem_state = TRY(write_memory_file(state));
-  TRY(send_local_message(client, kStateVersion,
-                         {session_.get_descriptor(), kernel_state.descriptor(), filesystem_state.descriptor(),
-                          server_.recovery_table.get_file().descriptor()}));
+  const std::string state = TRY(encode_mount_state({.connection = server_.connection,
+                                                    .unanswered_requests = std::move(requests),
+                                                    .freeze_time = freeze_time,
+                                                    .filesystem = std::move(filesystem)}));
+  const File state_file = TRY(write_memory_file(state));
+  TRY(send_local_message(
+      client, kStateVersion,
+      {session_.get_descriptor(), state_file.descriptor(), server_.recovery_table.get_file().descriptor()}));
 
   const Duration load_timeout = kMessageTimeout + Duration(state.size() / kMinLoadedBytesPerMillisecond);
   const LocalMessage reply =
@@ -286,11 +283,11 @@ Result<std::unique_ptr<KernelSession>> take_over_mount(Server& server, vfs::Stat
                  status.error().message);
   }
   const File socket = TRY(connect_to_mount_process(options.data_directory));
-  const LocalMessage state = TRY(request_state(socket, stop_token).transform_error(describe_refusal));
-  auto kernel_state =
-      TRY(load_state<KernelState>(TRY(read_memory_file(state.files[kKernelState]))).transform_error(describe_refusal));
-  const auto freeze_time = kernel_state.freeze_time;
-  auto session = load_mount(server, transfer, state.files, std::move(kernel_state), options.mountpoint);
+  const LocalMessage reply = TRY(request_state(socket, stop_token).transform_error(describe_refusal));
+  MountState state =
+      TRY(decode_mount_state(TRY(read_memory_file(reply.files[kMountState]))).transform_error(describe_refusal));
+  const auto freeze_time = state.freeze_time;
+  auto session = load_mount(server, transfer, reply.files, std::move(state), options.mountpoint);
   if (!session) exit_after_failed_load(socket, session.error());
   if (const Status status = request_commit(**session, socket, stop_token); !status) {
     exit_after_failed_load(socket, status.error());

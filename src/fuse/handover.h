@@ -7,7 +7,7 @@
 //                                   <-   kStateVersion, with its TCP listeners and the lock on the data directory
 //   starts, then "count nodes"      ->   answers, so that the new one can first make the kernel forget some
 //   "transfer"                      ->   drains and freezes
-//                                   <-   kStateVersion, with the FUSE device and the state; or a refusal
+//                                   <-   kStateVersion, with the FUSE device and the MountState; or a refusal
 //   loads it, and shares the
 //   connection with its helper
 //   "loaded"                        ->   kills its own helper

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include "base/state_archive.h"
+#include "base/struct_codec.h"
 #include "fuse/local_socket.h"
 
 namespace sparsefs::fuse {
@@ -23,7 +23,7 @@ ByteSpan view_bytes(const T& value) {
 
 Status write_header(const File& file, ConnectionState connection) {
   connection.restored_node_ids.clear();  // They have slots.
-  const std::string encoded = TRY(save_state(std::move(connection)));
+  const std::string encoded = TRY(encode_struct(std::move(connection)));
   Header header{.connection_size = encoded.size()};
   kStateVersion.copy(header.version.data(), header.version.size() - 1);
   encoded.copy(header.connection.data(), header.connection.size());
@@ -85,7 +85,7 @@ Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
   if (header.version.data() != kStateVersion || header.connection_size > header.connection.size()) {
     return make_error(ErrorCode::kUnsupported, "the recovery table is not of version '{}'", kStateVersion);
   }
-  Contents contents{TRY(load_state<ConnectionState>({header.connection.data(), header.connection_size}))};
+  Contents contents{TRY(decode_struct<ConnectionState>({header.connection.data(), header.connection_size}))};
   Slot slot;
   for (size_t offset = sizeof header; offset + sizeof(Slot) <= bytes.size(); offset += slot.get_padded_size()) {
     bytes.copy(reinterpret_cast<char*>(&slot), sizeof slot, offset);

@@ -5,12 +5,15 @@
 #include <optional>
 #include <vector>
 
-#include "base/state_codec.h"
 #include "base/timed_mutex.h"
 #include "format/extent_tree.h"
 #include "metadata/session/session.h"
 
 namespace sparsefs::overlay {
+
+struct SavedLazyPin;
+struct FileTables;
+struct SavedCommit;
 
 // The arguments and the result of one ExtentTrees::compose().
 struct ComposedTree {
@@ -36,9 +39,11 @@ class LazyUploadPin {
   std::optional<format::Revision> find_composed_tree(const format::Revision& base,
                                                      std::span<const format::RangeEdit> edits, uint64_t size) const;
 
- private:
-  friend StateCodec<LazyUploadPin>;
+  // For a handover.
+  SavedLazyPin export_state(FileTables& tables) const;
+  void import_state(const SavedLazyPin& saved, const FileTables& tables);
 
+ private:
   TimedMutex mutex_;  // Held while the pin is created.
   std::atomic<std::shared_ptr<metadata::UploadPin>> pin_;
   std::atomic<std::shared_ptr<metadata::BasePin>> reference_pin_;
@@ -66,16 +71,20 @@ struct PinSet {
 // A commit from its first attempt on. It may have been applied, so it is repeated as it is, or cancelled. Thread-safe.
 class PendingCommit {
  public:
-  explicit PendingCommit(metadata::CommitRequest request) : request_(std::move(request)) {}
+  // `outcome` is the result of an earlier cancel().
+  explicit PendingCommit(metadata::CommitRequest request,
+                         std::optional<std::optional<metadata::CommitResult>> outcome = std::nullopt)
+      : request_(std::move(request)), outcome_(outcome) {}
 
   const metadata::CommitRequest& get_request() const { return request_; }
   // After success the commit can no longer apply. Returns its result if it had applied.
   Result<std::optional<metadata::CommitResult>> cancel(metadata::Session& session, const CallContext& context)
       EXCLUDES(mutex_);
 
- private:
-  friend StateCodec<PendingCommit>;
+  // For a handover.
+  SavedCommit export_state(FileTables& tables) const;
 
+ private:
   const metadata::CommitRequest request_;
   TimedMutex mutex_;  // Held during the cancellation.
   std::optional<std::optional<metadata::CommitResult>> outcome_ GUARDED_BY(mutex_);

@@ -5,13 +5,11 @@
 namespace sparsefs::overlay {
 
 WriteState WriteState::create(const OverlayOptions& options, const CommittedBase& base) {
-  return {.layers = LayerStack(options, base.revision),
-          .base_commit = base.commit,
-          .base_pin = base.pin,
-          .discarded_commit = base.discarded_commit,
-          .base_mtime = base.mtime,
-          .mtime = base.mtime,
-          .moved_append_pin = base.moved_append_pin};
+  return {{.base_commit = base.commit, .base_mtime = base.mtime, .mtime = base.mtime},
+          LayerStack(options, base.revision),
+          base.pin,
+          base.discarded_commit,
+          base.moved_append_pin};
 }
 
 CommittedBase WriteState::get_committed_base() const {

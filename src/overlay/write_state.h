@@ -32,8 +32,32 @@ struct SavedDraft {
   std::string history_key;
 };
 
-// What the writers, uploaders and flushers of one file share.
-struct WriteState {
+// The plain values of a WriteState, which a handover carries whole.
+struct WriteRecord {
+  metadata::CommitResult base_commit;
+  Timestamp base_mtime;
+  Timestamp mtime;
+  Timestamp change_time;
+  std::optional<WriterId> writer;  // The only writer since the last cut; kUnknownWriter if there were several.
+  bool refuses_changes = false;    // The last cut has been taken.
+  bool has_fold_failed = false;    // The last one in the background.
+  SteadyClock::time_point last_progress_time;
+  std::optional<Error> last_background_error;
+  SteadyClock::time_point last_upload_error_time;
+  std::optional<Error> permanent_error;
+  std::optional<Error> commit_refusal;     // Fails flushes only.
+  std::optional<metadata::Author> author;  // Of the last change.
+  // The present time that utime(2) has given to the head. A commit must not have it too, or mirrors would skip that.
+  std::optional<Timestamp> touch_time;
+  // The first steps of the last two compositions that took any, and the last step, which may be a repeated one.
+  SteadyClock::time_point previous_composition_time;
+  SteadyClock::time_point composition_time;
+  SteadyClock::time_point last_step_time;
+  std::optional<SavedDraft> draft;
+};
+
+// What the writers, uploaders and flushers of one file share. A new plain value belongs in WriteRecord.
+struct WriteState : WriteRecord {
   static WriteState create(const OverlayOptions& options, const CommittedBase& base);
 
   CommittedBase get_committed_base() const;
@@ -56,32 +80,11 @@ struct WriteState {
   void fail_permanently(const Error& error);
 
   LayerStack layers;
-  metadata::CommitResult base_commit;
   std::shared_ptr<metadata::BasePin> base_pin;
   std::shared_ptr<PendingCommit> discarded_commit;
-  Timestamp base_mtime;
-  Timestamp mtime;
-  Timestamp change_time;
-  std::optional<WriterId> writer;  // The only writer since the last cut; kUnknownWriter if there were several.
-  bool refuses_changes = false;    // The last cut has been taken.
-  bool is_fold_scheduled = false;  // Keeps a second task out of the pool's queue.
-  bool has_fold_failed = false;    // The last one in the background.
-
-  store::PutTrace put_trace;  // Since the last flush.
-  SteadyClock::time_point last_progress_time;
-  std::optional<Error> last_background_error;
-  SteadyClock::time_point last_upload_error_time;
-  std::optional<Error> permanent_error;
-  std::optional<Error> commit_refusal;     // Fails flushes only.
-  std::optional<metadata::Author> author;  // Of the last change.
-  // The present time that utime(2) has given to the head. A commit must not have it too, or mirrors would skip that.
-  std::optional<Timestamp> touch_time;
   std::shared_ptr<metadata::BasePin> moved_append_pin;
-  // The first steps of the last two compositions that took any, and the last step, which may be a repeated one.
-  SteadyClock::time_point previous_composition_time;
-  SteadyClock::time_point composition_time;
-  SteadyClock::time_point last_step_time;
-  std::optional<SavedDraft> draft;
+  bool is_fold_scheduled = false;  // Keeps a second task out of the pool's queue.
+  store::PutTrace put_trace;       // Since the last flush.
 };
 
 // A WriteState with the file's mutex. The functions passed in run under that mutex, so they must not wait, submit a

@@ -8,7 +8,7 @@
 
 #include "base/config_reader.h"
 #include "base/procfs.h"
-#include "base/state_archive.h"
+#include "base/struct_codec.h"
 #include "cache/member_index.h"
 #include "cache/peer/peer_protocol.h"
 #include "etcd/grpc_call.h"
@@ -252,7 +252,7 @@ void parse_procfs_files(const Buffer& input) {
   if (const auto mapping = procfs::parse_mapping(text)) CHECK(mapping->addresses.offset <= mapping->addresses.end());
 }
 
-using ArchivedState = std::tuple<std::vector<std::shared_ptr<metadata::Inode>>, std::variant<int, std::string>>;
+using EncodedState = std::tuple<std::vector<std::optional<metadata::Inode>>, RangeSet, std::string>;
 
 std::vector<Parser> list_parsers() {
   const format::TreeNode leaf{.extents = {{{0, 5}, kChunkRef, 0}, {{9, 3}, kChunkRef, 7}}};
@@ -294,8 +294,8 @@ std::vector<Parser> list_parsers() {
        {make_buffer("State:\tS\nNStgid:\t5\t1\nSigPnd:\t0100\npos:\t0\nflags:\t02\nmnt_id:\t9\n"),
         make_buffer("1 (a) S 0 1 1 0 -1 4"), make_buffer("1000-3000 rw-s 00 103:2a 7 /a"),
         make_buffer("5 1 8:1 / /mnt rw\n"), make_buffer("-1 0x10 0x20\n")}},
-      {[](const Buffer& input) { std::ignore = load_state<ArchivedState>(as_string_view(input.span())); },
-       {make_buffer(save_state(ArchivedState{{std::make_shared<metadata::Inode>(), nullptr}, "text"}).value())}},
+      {[](const Buffer& input) { std::ignore = decode_struct<EncodedState>(as_string_view(input.span())); },
+       {make_buffer(encode_struct(EncodedState{{metadata::Inode(), std::nullopt}, {}, "text"}).value())}},
       {parse_config, {make_buffer("[mount]\r\nsize = 4 mib\ntimeout = \"5m\"\n"), make_buffer("1.5GiB")}},
       {[](const Buffer& input) { parse_http(input, net::MessageKind::kRequest); },
        {make_buffer("PUT /v1/put HTTP/1.1\r\nHost: a\r\nContent-Length: 3\r\n\r\nabc")}},

@@ -4,10 +4,13 @@
 #include <set>
 
 #include "base/mutex.h"
-#include "base/state_codec.h"
 #include "metadata/records.h"
 
 namespace sparsefs::metadata {
+
+class PinHandle;
+struct SavedPinHandle;
+struct SavedPinRegistry;
 
 // One registration of a host. Fencing deletes its key and all its pins in one transaction, so while the key exists,
 // so does every pin that the host has not released.
@@ -52,9 +55,13 @@ class PinRegistry {
   Status reconcile_pins(etcd::KeyValueStore& etcd, const Registration& registration, const CallContext& context)
       EXCLUDES(mutex_);
 
- private:
-  friend StateCodec<PinRegistry>;
+  // For a handover.
+  SavedPinRegistry export_state() EXCLUDES(mutex_);
+  void import_state(const SavedPinRegistry& saved) EXCLUDES(mutex_);
+  SavedPinHandle export_pin(const PinHandle& handle) EXCLUDES(mutex_);
+  void import_pin(const SavedPinHandle& saved) EXCLUDES(mutex_);
 
+ private:
   Mutex mutex_;
   uint64_t pin_count_ GUARDED_BY(mutex_) = 0;
   std::map<std::string, InodeId> held_pins_ GUARDED_BY(mutex_);
@@ -70,6 +77,9 @@ class PinHandle {
       : registry_(std::move(registry)),
         registration_(std::move(registration)),
         pin_id_(registry_->add_pin(registration_, inode_id)) {}
+  // For a pin that `registry` has imported.
+  PinHandle(std::string pin_id, std::shared_ptr<PinRegistry> registry, Registration registration)
+      : registry_(std::move(registry)), registration_(std::move(registration)), pin_id_(std::move(pin_id)) {}
   ~PinHandle() { registry_->release_pin(pin_id_); }
   PinHandle(const PinHandle&) = delete;
   PinHandle& operator=(const PinHandle&) = delete;
@@ -78,11 +88,6 @@ class PinHandle {
   const std::string& get_pin_id() const { return pin_id_; }
 
  private:
-  friend StateCodec<PinHandle>;
-
-  PinHandle(std::string pin_id, std::shared_ptr<PinRegistry> registry, Registration registration)
-      : registry_(std::move(registry)), registration_(std::move(registration)), pin_id_(std::move(pin_id)) {}
-
   const std::shared_ptr<PinRegistry> registry_;
   const Registration registration_;
   const std::string pin_id_;

@@ -3,7 +3,6 @@
 #include <memory>
 #include <optional>
 
-#include "base/state_codec.h"
 #include "base/timed_mutex.h"
 #include "metadata/inode.h"
 
@@ -22,12 +21,11 @@ class UploadPin {
 
   format::UploadId get_upload_id() const { return upload_id_; }
   const PinHandle& get_handle() const { return *handle_; }
+  const std::shared_ptr<const PinHandle>& get_shared_handle() const { return handle_; }
   // Holds while the pin exists.
   etcd::Compare make_condition() const;
 
  private:
-  friend StateCodec<UploadPin>;
-
   const format::UploadId upload_id_;
   const std::shared_ptr<const PinHandle> handle_;
 };
@@ -85,8 +83,6 @@ class BasePin {
   }
 
  private:
-  friend StateCodec<BasePin>;
-
   TimedMutex update_mutex_;
   mutable Mutex mutex_;  // Ordered before PinRegistry's.
   BasePinState state_ GUARDED_BY(mutex_);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/state_codec.h"
 #include "vfs/data/page_prefiller.h"
 #include "vfs/data/range_cloner.h"
 #include "vfs/data/seek.h"
@@ -9,6 +8,9 @@
 #include "vfs/names/attribute_operations.h"
 
 namespace sparsefs::vfs {
+
+struct SavedDataPath;
+struct ObjectTables;
 
 // How a read or a write reached the mount.
 enum class IoPath {
@@ -63,9 +65,11 @@ class DataPath {
   Result<std::optional<uint64_t>> find_offset(FileHandle& handle, uint64_t start, SeekTarget target,
                                               const Caller& caller);
 
- private:
-  friend StateCodec<DataPath>;
+  // For a handover.
+  SavedDataPath export_state(ObjectTables& tables);
+  void import_state(const SavedDataPath& saved, const ObjectTables& tables);
 
+ private:
   // The kernel splits a large read into requests, and sends each after the reply to the last. This tells read-ahead
   // where the call ends, or that the request comes from a page fault.
   void announce_read_call(FileHandle& handle, ByteRange request, IoPath path, const Caller& caller);

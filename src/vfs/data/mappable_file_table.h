@@ -3,10 +3,12 @@
 #include <map>
 #include <set>
 
-#include "base/state_codec.h"
 #include "vfs/inode/handle.h"
 
 namespace sparsefs::vfs {
+
+struct SavedMappableFiles;
+struct ObjectTables;
 
 // The kernel never says that a file is mapped. But only a mapping of an O_RDWR handle can dirty a page, and the handle
 // lives as long as the mapping. This table has the files with such a handle, the mappable files. Thread-safe.
@@ -27,9 +29,11 @@ class MappableFileTable {
   // One O_RDWR handle for each cache generation of each mappable file that has cached pages.
   std::vector<FileHandlePointer> list_cached_files() EXCLUDES(mutex_);
 
- private:
-  friend StateCodec<MappableFileTable>;
+  // For a handover.
+  SavedMappableFiles export_state(ObjectTables& tables) EXCLUDES(mutex_);
+  void import_state(const SavedMappableFiles& saved, const ObjectTables& tables) EXCLUDES(mutex_);
 
+ private:
   Mutex mutex_;
   std::map<KernelInodeId, std::vector<FileHandlePointer>> handles_ GUARDED_BY(mutex_);
   std::set<KernelInodeId> cached_files_ GUARDED_BY(mutex_);

@@ -8,9 +8,10 @@
 #include "base/mutex.h"
 #include "base/range_map.h"
 #include "base/result.h"
-#include "base/state_codec.h"
 
 namespace sparsefs::vfs {
+
+struct SavedPageCache;
 
 // Keeps one kernel inode's page cache (mappings, page-cache handles) coherent with writes that it may have missed.
 //
@@ -61,9 +62,11 @@ class PageCacheGuard {
   // Call once the kernel has dropped every page and can read no new one.
   void reset() EXCLUDES(mutex_);
 
- private:
-  friend StateCodec<PageCacheGuard>;
+  // For a handover.
+  SavedPageCache export_state() EXCLUDES(mutex_);
+  void import_state(const SavedPageCache& saved) EXCLUDES(mutex_);
 
+ private:
   void mark_cached(ByteRange range) REQUIRES(mutex_);
   // Marks the cached parts of `range`. Returns false if there is none.
   bool mark_stale(ByteRange range) REQUIRES(mutex_);

@@ -2,13 +2,15 @@
 
 #include <set>
 
-#include "base/state_codec.h"
 #include "base/thread_pool.h"
 #include "vfs/data/prefill_plan.h"
 #include "vfs/inode/handle.h"
 #include "vfs/kernel.h"
 
 namespace sparsefs::vfs {
+
+struct SavedPrefiller;
+struct ObjectTables;
 
 // Fills the page cache ahead of a scan. The kernel's own read-ahead allocates each page on the reader's thread, whose
 // CPU time then limits the scan (journal/page-cache-prefill.md).
@@ -37,9 +39,11 @@ class PagePrefiller {
   void set_paused(bool is_paused) EXCLUDES(mutex_);
   bool is_idle() EXCLUDES(mutex_);
 
- private:
-  friend StateCodec<PagePrefiller>;
+  // For a handover.
+  SavedPrefiller export_state(ObjectTables& tables) EXCLUDES(mutex_);
+  void import_state(const SavedPrefiller& saved, const ObjectTables& tables) EXCLUDES(mutex_);
 
+ private:
   // The prefill of one file. The mutable fields are guarded by `mutex_`.
   struct Scan {
     const KernelInodePointer node;

@@ -6,12 +6,13 @@
 #include <vector>
 
 #include "base/mutex.h"
-#include "base/state_codec.h"
 #include "vfs/process/caller.h"
 
 namespace sparsefs::vfs {
 
 class FileHandle;
+struct SavedPartialWrites;
+struct ObjectTables;
 
 // A write() of which only the first requests have been applied.
 struct PartialWrite {
@@ -41,9 +42,11 @@ class PartialWriteTable {
     return offset == unknown_end_ || (has_many_buffers && offset == unknown_short_end_);
   }
 
- private:
-  friend StateCodec<PartialWriteTable>;
+  // For a handover.
+  SavedPartialWrites export_state(ObjectTables& tables) EXCLUDES(mutex_);
+  void import_state(const SavedPartialWrites& saved, const ObjectTables& tables) EXCLUDES(mutex_);
 
+ private:
   Mutex mutex_;
   std::map<ThreadId, PartialWrite> writes_ GUARDED_BY(mutex_);
   std::atomic<size_t> write_count_ = 0;  // The size of writes_.

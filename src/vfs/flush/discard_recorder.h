@@ -1,16 +1,29 @@
 #pragma once
 
-#include "base/state_codec.h"
 #include "vfs/flush/close_state.h"
 #include "vfs/flush/discard_table.h"
 #include "vfs/inode/inode_table.h"
 
 namespace sparsefs::vfs {
 
+struct SavedDiscardRecorder;
+
 // Collects what happens to the uncommitted changes of one open file, and turns it into the DiscardEntry of their
 // discard. Its owner serializes the calls.
 class DiscardRecorder {
  public:
+  struct Changes {
+    InodeId inode_id = 0;  // As passed to DiscardTable::add_dirty_file(), or 0 while the file is clean.
+    std::optional<ProcessTime> close_time;
+    bool may_be_continued = false;
+    std::set<ProcessId> informed_processes;
+    uint64_t change_count = 0;
+    bool is_unacknowledged = false;
+    bool is_journal = false;
+    bool has_conflict = false;
+    Timestamp logged_time;  // Of the last change that DiscardTable has stored.
+  };
+
   DiscardRecorder(DiscardTable& table, InodeTable& inodes, KernelInode& node)
       : table_(table), inodes_(inodes), node_(node) {}
 
@@ -40,21 +53,11 @@ class DiscardRecorder {
   DiscardTable::DraftCallback record_discard(ClosePhase phase, std::optional<ProcessTime> death_time,
                                              ProcessTime current_time, bool is_caused_by_stop);
 
+  // For a handover.
+  SavedDiscardRecorder export_state() const;
+  void import_state(const SavedDiscardRecorder& saved);
+
  private:
-  friend StateCodec<DiscardRecorder>;
-
-  struct Changes {
-    InodeId inode_id = 0;  // As passed to DiscardTable::add_dirty_file(), or 0 while the file is clean.
-    std::optional<ProcessTime> close_time;
-    bool may_be_continued = false;
-    std::set<ProcessId> informed_processes;
-    uint64_t change_count = 0;
-    bool is_unacknowledged = false;
-    bool is_journal = false;
-    bool has_conflict = false;
-    Timestamp logged_time;  // Of the last change that DiscardTable has stored.
-  };
-
   InodeId add_dirty_file(std::optional<KernelInodeId> mapped_node_id,
                          std::optional<DiscardLog::Target> target = std::nullopt);
   // Returns nothing if a file that replaces this one has no relation to the changes.

@@ -2,18 +2,34 @@
 
 #include <map>
 
-#include "base/state_codec.h"
 #include "vfs/environment.h"
 #include "vfs/flush/discard_log.h"
 #include "vfs/inode/cache_generation.h"
 
 namespace sparsefs::vfs {
 
+struct SavedDiscardTable;
+
 // The files whose acknowledged changes this host has discarded, until an fsync, a rename or a link returns an error for
 // that, or a truncation to 0 makes them irrelevant. An entry outlives the handles of its file, and the mount's process.
 // Past max_discard_record_count, the oldest is removed. Thread-safe.
 class DiscardTable {
  public:
+  struct DirtyFile {
+    InodeId directory_id = 0;
+    size_t node_count = 0;
+    bool is_journal = false;
+    bool has_unsynced_key = false;            // As in DiscardEntry.
+    std::set<KernelInodeId> mapped_node_ids;  // Each counts in `node_count`.
+    std::optional<DiscardLog::Target> target;
+  };
+
+  struct UncheckedTarget {
+    DiscardLog::Target target;
+    // If so, a restarted job may have replaced the file while no process of this mount was running.
+    bool is_from_log = false;
+  };
+
   // Receives the sequence of a draft.
   using DraftCallback = std::function<void(etcd::Sequence)>;
 
@@ -74,23 +90,11 @@ class DiscardTable {
   Status check_unlock(InodeId inode_id, ThreadId thread_id, SteadyClock::time_point lock_time, bool has_written)
       EXCLUDES(mutex_);
 
+  // For a handover.
+  SavedDiscardTable export_state() EXCLUDES(mutex_);
+  void import_state(const SavedDiscardTable& saved) EXCLUDES(mutex_);
+
  private:
-  friend StateCodec<DiscardTable>;
-
-  struct DirtyFile {
-    InodeId directory_id = 0;
-    size_t node_count = 0;
-    bool is_journal = false;
-    bool has_unsynced_key = false;            // As in DiscardEntry.
-    std::set<KernelInodeId> mapped_node_ids;  // Each counts in `node_count`.
-    std::optional<DiscardLog::Target> target;
-  };
-  struct UncheckedTarget {
-    DiscardLog::Target target;
-    // If so, a restarted job may have replaced the file while no process of this mount was running.
-    bool is_from_log = false;
-  };
-
   void add_entry(InodeId inode_id, DiscardEntry entry) REQUIRES(mutex_);
   void erase_entry(InodeId inode_id) REQUIRES(mutex_);
   std::vector<std::shared_ptr<const ExitWatch>> list_closers(InodeId inode_id) REQUIRES(mutex_);

@@ -2,13 +2,15 @@
 
 #include <map>
 
-#include "base/state_codec.h"
 #include "vfs/data/torn_write_detector.h"
 #include "vfs/flush/flush_controller.h"
 #include "vfs/flush/periodic_committer.h"
 #include "vfs/process/closer_status.h"
 
 namespace sparsefs::vfs {
+
+struct SavedFileCommitter;
+struct ObjectTables;
 
 // Handles the requests that can move the head of a file. It keeps one FlushController for each open kernel inode, and
 // asks /proc about the process behind each close. Thread-safe.
@@ -105,9 +107,11 @@ class FileCommitter {
   // How often unsynced changes were neither committed nor saved as a draft.
   size_t get_lost_draft_count() { return shared_.drafts.get_lost_draft_count(); }
 
- private:
-  friend StateCodec<FileCommitter>;
+  // For a handover.
+  Result<SavedFileCommitter> export_state(ObjectTables& tables) EXCLUDES(mutex_);
+  void import_state(const SavedFileCommitter& saved, const ObjectTables& tables) EXCLUDES(mutex_);
 
+ private:
   Status run_close(FileHandle& handle, const Caller& caller, CloserStatus& closer_status);
   bool has_own_duplicate(FileHandle& handle, const ClosingProcess& closer, const Caller& caller);
   // Also looks at the closer's descendants.

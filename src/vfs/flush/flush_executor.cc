@@ -126,30 +126,6 @@ FileHandle* FlushExecutor::find_handle(HandleId handle_id) const {
   return found == handle_ids_.end() ? nullptr : found->first;
 }
 
-SavedFlushState FlushExecutor::save_state() {
-  MutexLock lock(mutex);
-  return {state_, handle_ids_, std::ranges::to<std::set>(exit_watches | std::views::keys),
-          release_deadline_ - SteadyClock::now()};
-}
-
-void FlushExecutor::load_state(SavedFlushState saved) {
-  ExitWatches loaded_watches;
-  for (const ProcessId process_id : list_active_writers(saved.state)) {
-    auto exit_watch = processes_.watch_exit(process_id);
-    // An ended writer that the previous process did not watch may have been a kernel thread.
-    if (exit_watch && (saved.watched_process_ids.contains(process_id) || !exit_watch->has_ended())) {
-      loaded_watches[process_id] = std::move(exit_watch);
-    }
-  }
-  shared.revoked_handle_count += handles.count_revoked_handles();
-  MutexLock lock(mutex);
-  saved.state.max_process_count = state_.max_process_count;
-  state_ = std::move(saved.state);
-  handle_ids_ = std::move(saved.handle_ids);
-  exit_watches = std::move(loaded_watches);
-  release_deadline_ = SteadyClock::now() + saved.release_timeout;
-}
-
 FlushActions FlushExecutor::run_transition(const events::Event& event) {
   FlushActions actions = apply_event(state_, event);
   for (const actions::Action& action : actions) run_action(action);

@@ -12,6 +12,9 @@
 
 namespace sparsefs::vfs {
 
+struct ObjectTables;
+struct SavedFlushExecutor;
+
 // What the flushes of all files of a mount share.
 struct FlushEnvironment {
   const Environment& environment;
@@ -32,14 +35,6 @@ struct Flush {
   metadata::CommitKind kind = metadata::CommitKind::kClose;
   std::shared_ptr<overlay::OpenFile> file;
   std::optional<overlay::Cut> cut;
-};
-
-// What a handover carries of a FlushExecutor.
-struct SavedFlushState {
-  FlushState state;
-  std::map<FileHandle*, HandleId> handle_ids;
-  std::set<ProcessId> watched_process_ids;
-  SteadyClock::duration release_timeout;  // The awaited RELEASE cannot arrive during the handover.
 };
 
 std::unexpected<Error> make_refusal_error(Refusal refusal);
@@ -104,9 +99,9 @@ class FlushExecutor {
     tasks.start_task(get_owner_(), kind, std::move(task));
   }
 
-  SavedFlushState save_state() EXCLUDES(mutex);
-  // Must follow the load of `handles`.
-  void load_state(SavedFlushState saved) EXCLUDES(mutex);
+  // For a handover.
+  Result<SavedFlushExecutor> export_state(ObjectTables& tables) EXCLUDES(mutex);
+  void import_state(const SavedFlushExecutor& saved, const ObjectTables& tables) EXCLUDES(mutex);
 
   InodeId get_inode_id() const { return shared.inodes.get_inode(node).id; }
 

@@ -10,6 +10,11 @@ void PeriodicCommitter::add_file(const std::shared_ptr<FlushController>& control
   });
 }
 
+bool PeriodicCommitter::has_file(const std::shared_ptr<FlushController>& controller) {
+  MutexLock lock(mutex_);
+  return files_.contains(controller);
+}
+
 void PeriodicCommitter::set_paused(bool is_paused) {
   MutexLock lock(mutex_);
   is_paused_ = is_paused;

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/reserved_thread.h"
-#include "base/state_codec.h"
 #include "vfs/flush/flush_controller.h"
 
 namespace sparsefs::vfs {
@@ -16,13 +15,12 @@ class PeriodicCommitter {
       : interval_(options.periodic_commit_interval), pool_("periodic-commit", options.periodic_commit_thread_count) {}
 
   void add_file(const std::shared_ptr<FlushController>& controller) EXCLUDES(mutex_);
+  bool has_file(const std::shared_ptr<FlushController>& controller) EXCLUDES(mutex_);
   // No commit is started during a pause.
   void set_paused(bool is_paused) EXCLUDES(mutex_);
   bool is_idle() EXCLUDES(mutex_);
 
  private:
-  friend StateCodec<PeriodicCommitter>;
-
   using ControllerSet = std::set<std::weak_ptr<FlushController>, std::owner_less<>>;
 
   void start_commits() EXCLUDES(mutex_);

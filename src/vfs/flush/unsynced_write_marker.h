@@ -1,11 +1,12 @@
 #pragma once
 
-#include "base/state_codec.h"
 #include "metadata/history/unsynced_writes.h"
 #include "vfs/environment.h"
 #include "vfs/inode/inode_table.h"
 
 namespace sparsefs::vfs {
+
+struct SavedWriteMarker;
 
 // For metadata::UnsyncedWrite::host_name. Mounts can share a host name, but not the directory of their discard log.
 std::string get_mount_name(const Services& services);
@@ -53,9 +54,11 @@ class UnsyncedWriteMarker {
   // The key may have been deleted. Does not wait.
   void reset() { is_first_save_checked_ = has_marked_stores_ = is_first_save_closed_ = false; }
 
- private:
-  friend StateCodec<UnsyncedWriteMarker>;
+  // For a handover.
+  SavedWriteMarker export_state() const;
+  void import_state(const SavedWriteMarker& saved);
 
+ private:
   // A close follows every commit so far, so its key names the head, also if an open handle has kept this host at an
   // older base. Nothing if the file was removed.
   Result<std::optional<etcd::Sequence>> read_head_sequence(InodeId inode_id, const CallContext& context);

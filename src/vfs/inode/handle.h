@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include "base/state_codec.h"
 #include "vfs/inode/kernel_inode.h"
 #include "vfs/inode/memory_reservation.h"
 #include "vfs/process/caller.h"
@@ -10,6 +9,8 @@
 namespace sparsefs::vfs {
 
 class FlushController;
+struct ObjectTables;
+struct SavedFileHandle;
 
 // The kernel's __FMODE_EXEC, which it adds to the flags of an open by execve(2).
 inline constexpr int kExecOpenFlag = 0x20;
@@ -27,9 +28,12 @@ class Handle {
   void set_control_reply(std::string reply) EXCLUDES(control_mutex_);
   std::string read_control_reply(ByteRange range) EXCLUDES(control_mutex_);
 
- private:
-  friend StateCodec<Handle>;
+ protected:
+  // For a handover. The memory of an imported reply is not reserved.
+  std::string export_control_reply() EXCLUDES(control_mutex_);
+  void import_control_reply(const std::string& control_reply) EXCLUDES(control_mutex_);
 
+ private:
   const KernelInodePointer node_;
   Mutex control_mutex_;
   std::string control_reply_ GUARDED_BY(control_mutex_);
@@ -109,8 +113,11 @@ class FileHandle : public Handle {
   FlushController& get_flush_controller() const { return *flush_controller_; }
   void set_flush_controller(std::shared_ptr<FlushController> controller) { flush_controller_ = std::move(controller); }
 
+  // For a handover.
+  FileHandle(const SavedFileHandle& saved, const ObjectTables& tables);
+  SavedFileHandle export_state(ObjectTables& tables);
+
  private:
-  friend StateCodec<FileHandle>;
   friend class HandleSet;
 
   void set_active(bool is_active);

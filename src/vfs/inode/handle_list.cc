@@ -1,5 +1,7 @@
 #include "vfs/inode/handle_list.h"
 
+#include "base/weak_pointers.h"
+
 namespace sparsefs::vfs {
 
 void HandleList::add_handle(const FileHandlePointer& handle) {
@@ -10,6 +12,11 @@ void HandleList::add_handle(const FileHandlePointer& handle) {
 void HandleList::remove_handle(const FileHandle& handle) {
   MutexLock lock(mutex_);
   std::erase_if(handles_, [&](const auto& other) { return other.expired() || other.lock().get() == &handle; });
+}
+
+std::vector<FileHandlePointer> HandleList::list_handles() {
+  MutexLock lock(mutex_);
+  return lock_live_pointers(handles_);
 }
 
 size_t HandleList::count_revoked_handles() {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/state_codec.h"
 #include "vfs/inode/handle.h"
 
 namespace sparsefs::vfs {
@@ -10,6 +9,8 @@ class HandleList {
  public:
   void add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
   void remove_handle(const FileHandle& handle) EXCLUDES(mutex_);
+  // Oldest first.
+  std::vector<FileHandlePointer> list_handles() EXCLUDES(mutex_);
   size_t count_revoked_handles() EXCLUDES(mutex_);
   // Null if `handle` is not in the list.
   FileHandlePointer find_handle(const FileHandle* handle) EXCLUDES(mutex_);
@@ -17,8 +18,6 @@ class HandleList {
   FileHandlePointer find_opened_handle(ThreadId thread_id) EXCLUDES(mutex_);
 
  private:
-  friend StateCodec<HandleList>;
-
   Mutex mutex_;
   std::vector<std::weak_ptr<FileHandle>> handles_ GUARDED_BY(mutex_);  // Oldest first.
 };

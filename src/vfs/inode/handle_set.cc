@@ -39,6 +39,10 @@ void HandleSet::retire_revoked_mappings() {
 
 HandleSet::IdReservation HandleSet::reserve_id() {
   retire_revoked_mappings();
+  return reserve_current_id();
+}
+
+HandleSet::IdReservation HandleSet::reserve_current_id() {
   MutexLock lock(mutex_);
   IdReservation reservation = id_reservation_.lock();
   if (!reservation) id_reservation_ = reservation = std::make_shared<bool>();

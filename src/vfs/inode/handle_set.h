@@ -6,7 +6,6 @@
 #include <set>
 
 #include "base/mutex.h"
-#include "base/state_codec.h"
 #include "overlay/open_file.h"
 #include "vfs/inode/cache_generation.h"
 #include "vfs/process/caller.h"
@@ -14,6 +13,7 @@
 namespace sparsefs::vfs {
 
 class FileHandle;
+struct SavedHandleSet;
 
 using HandlePredicate = std::function<bool(const FileHandle&)>;
 
@@ -61,6 +61,7 @@ class HandleSet {
   // Starts a new generation if a revoked handle of the current one may be mapped, no writer uses it, and its ID is not
   // reserved.
   void retire_revoked_mappings() EXCLUDES(mutex_);
+  IdReservation reserve_current_id() EXCLUDES(mutex_);
   // Calls retire_revoked_mappings() first.
   IdReservation reserve_id() EXCLUDES(mutex_);
   bool is_id_reserved() EXCLUDES(mutex_);
@@ -73,8 +74,11 @@ class HandleSet {
   bool try_replace_file(const HandlePredicate& keeps_revision,
                         const std::function<std::shared_ptr<overlay::OpenFile>()>& create_file) EXCLUDES(mutex_);
 
+  // For a handover.
+  SavedHandleSet export_state() const;
+  void import_state(const SavedHandleSet& saved);
+
  private:
-  friend StateCodec<HandleSet>;
   friend class FileHandle;
 
   bool has_writer() const REQUIRES(mutex_);

@@ -6,6 +6,10 @@
 
 namespace sparsefs::vfs {
 
+struct ObjectTables;
+struct SavedInodeTable;
+struct SavedNode;
+
 // A node that the kernel knows from a crashed process. `inode` holds until the first fetch that finds it.
 struct RestoredNode {
   Inode inode;
@@ -112,9 +116,13 @@ class InodeTable {
   // Changes whenever a node of the inode gets a base or commits, and sometimes for other inodes.
   uint64_t get_base_version(InodeId id) { return access_base_version(id); }
 
- private:
-  friend StateCodec<InodeTable>;
+  // For a handover.
+  SavedInodeTable export_state(ObjectTables& tables) EXCLUDES(table_.mutex);
+  void import_state(const SavedInodeTable& saved, const ObjectTables& tables) EXCLUDES(table_.mutex);
+  SavedNode export_node(const KernelInodePointer& node, ObjectTables& tables) EXCLUDES(table_.mutex);
+  void import_node(KernelInode& node, const SavedNode& saved, const ObjectTables& tables) EXCLUDES(table_.mutex);
 
+ private:
   std::atomic<uint64_t>& access_base_version(InodeId id) { return base_versions_[id % base_versions_.size()]; }
   void set_base(KernelInode& node, const Inode& base) REQUIRES(table_.mutex);
 

@@ -4,7 +4,6 @@
 #include <atomic>
 #include <memory>
 
-#include "base/state_codec.h"
 #include "base/timed_mutex.h"
 #include "metadata/inode.h"
 #include "overlay/open_file.h"
@@ -15,6 +14,9 @@
 #include "vfs/inode/handle_set.h"
 
 namespace sparsefs::vfs {
+
+struct SavedNode;
+struct ObjectTables;
 
 using metadata::EntryName;
 using metadata::Inode;
@@ -186,8 +188,11 @@ class KernelInode {
   void begin_extension(uint64_t previous_size) { size_before_extension_ = previous_size; }
   void end_extension() { size_before_extension_ = kNoExtension; }
 
+  // For InodeTable::export_node() and import_node().
+  SavedNode export_state(ObjectTables& tables);
+  void import_state(const SavedNode& saved, const ObjectTables& tables);
+
  private:
-  friend StateCodec<KernelInode>;
   friend class FileOpener;
   friend class InodeTable;
   friend struct InodeTableState;

@@ -3,10 +3,12 @@
 #include <map>
 #include <unordered_map>
 
-#include "base/state_codec.h"
 #include "vfs/names/name_table.h"
 
 namespace sparsefs::vfs {
+
+struct SavedNodeIndex;
+struct ObjectTables;
 
 // Which kernel inode a node ID, a file and a name lead to. No I/O and no mutex: it is a member of InodeTable, whose
 // mutex also guards the InodeState of each node.
@@ -47,9 +49,11 @@ class NodeIndex {
   void supersede_node(KernelInode& node);
   void remove_if_unused(KernelInode& node);
 
- private:
-  friend StateCodec<NodeIndex>;
+  // For a handover.
+  SavedNodeIndex export_state(ObjectTables& tables) const;
+  void import_state(const SavedNodeIndex& saved, const ObjectTables& tables);
 
+ private:
   // A revision file also has its sequence.
   using NodeKey = std::tuple<KernelInodeKind, InodeId, etcd::Sequence>;
 

@@ -5,7 +5,7 @@
 #include <unistd.h>
 
 #include "base/file.h"
-#include "base/state_archive.h"
+#include "base/struct_codec.h"
 #include "etcd/etcd_gateway.h"
 
 namespace sparsefs::vfs {
@@ -18,7 +18,7 @@ Status overwrite_file(const std::filesystem::path& path, std::string_view conten
 
 Result<GrantDirectory::Record> decode_line(std::string_view line) {
   try {
-    return load_state<GrantDirectory::Record>(etcd::decode_base64(line));
+    return decode_struct<GrantDirectory::Record>(etcd::decode_base64(line));
   } catch (const std::invalid_argument& error) {
     return make_error(ErrorCode::kInvalidArgument, "{}", error.what());
   }
@@ -31,7 +31,7 @@ std::vector<GrantDirectory::Record> GrantDirectory::read_records() {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path_, error); !error && entry != std::default_sentinel;
        entry.increment(error)) {
-    if (auto record = read_file(entry->path()).and_then(load_state<Record>)) records.push_back(*std::move(record));
+    if (auto record = read_file(entry->path()).and_then(decode_struct<Record>)) records.push_back(*std::move(record));
   }
   MutexLock lock(mutex_);
   for (const std::string& line : reserve_.load_lines()) {
@@ -45,7 +45,7 @@ std::vector<GrantDirectory::Record> GrantDirectory::read_records() {
 
 void GrantDirectory::write_record(const Record& record) {
   if (path_.empty()) return;
-  const Status status = save_state(record).and_then([&](const std::string& contents) -> Status {
+  const Status status = encode_struct(record).and_then([&](const std::string& contents) -> Status {
     const auto write_file = [&] { return overwrite_file(make_file_path(record.lock), contents); };
     const bool is_written = write_file() || create_private_directory(path_).and_then(write_file);
     MutexLock lock(mutex_);

@@ -65,7 +65,7 @@ struct LockedFile {
 // The last pointer to a file that has no lock removes it.
 using LockedFilePointer = std::shared_ptr<LockedFile>;
 
-// What a handover carries of a LockedFileTable.
+// The contents of a LockedFileTable.
 struct LockedFileIndex {
   std::map<InodeId, LockedFilePointer> files;
   std::map<KernelInodeId, InodeId> file_ids;  // A commit can move a node to another inode while it is locked.

@@ -1,12 +1,14 @@
 #pragma once
 
-#include "base/state_codec.h"
 #include "vfs/control/history_view.h"
 #include "vfs/inode/handle.h"
 #include "vfs/inode/memory_reservation.h"
 #include "vfs/names/listed_entries.h"
 
 namespace sparsefs::vfs {
+
+struct ObjectTables;
+struct SavedDirectoryHandle;
 
 // Receives the entries of one reply to a listing.
 class DirectoryOutput {
@@ -29,9 +31,11 @@ class DirectoryHandle : public Handle {
   // Returns once every change that has been made to the directory, on any host, would survive the loss of etcd.
   Status sync_directory(const Caller& caller);
 
- private:
-  friend StateCodec<DirectoryHandle>;
+  // For a handover.
+  SavedDirectoryHandle export_state(ObjectTables& tables) EXCLUDES(mutex_);
+  void import_state(const SavedDirectoryHandle& saved) EXCLUDES(mutex_);
 
+ private:
   // The page after `last_name_`, which is read while the caller works through the current one.
   struct Prefetch {
     std::future<Result<std::vector<metadata::DirectoryEntry>>> page;

@@ -4,11 +4,14 @@
 #include <optional>
 #include <thread>
 
-#include "base/state_codec.h"
 #include "vfs/environment.h"
 #include "vfs/inode/handle_set.h"
 
 namespace sparsefs::vfs {
+
+class InodeTable;
+struct ObjectTables;
+struct SavedLookupHistory;
 
 // What each thread last looked up. The kernel splits a system call into requests, and the later ones do not say by
 // which name their inode was found, or whether they repeat one that failed with ESTALE.
@@ -16,6 +19,13 @@ namespace sparsefs::vfs {
 // Threads with no ID share their records, which are then kept per file and only briefly. Thread-safe.
 class LookupHistory {
  public:
+  using Key = std::pair<ThreadId, uint64_t>;
+  template <typename T>
+  struct Expiring {
+    T value;
+    Deadline expiry;
+  };
+
   struct Record {
     EntryName name;
     KernelInodeId node_id = 0;
@@ -44,16 +54,11 @@ class LookupHistory {
   // Ends the thread's retry. Returns true if its first attempt was on `node_id` too.
   bool finish_retry(ThreadId thread_id, KernelInodeId node_id) EXCLUDES(mutex_);
 
+  // For a handover.
+  SavedLookupHistory export_state(ObjectTables& tables) EXCLUDES(mutex_);
+  void import_state(const SavedLookupHistory& saved, InodeTable& inodes, const ObjectTables& tables) EXCLUDES(mutex_);
+
  private:
-  friend StateCodec<LookupHistory>;
-
-  using Key = std::pair<ThreadId, uint64_t>;
-  template <typename T>
-  struct Expiring {
-    T value;
-    Deadline expiry;
-  };
-
   static Key make_key(ThreadId thread_id, uint64_t file_id);
   Deadline make_expiry(ThreadId thread_id) const;
   void remove_expired_entries() EXCLUDES(mutex_);

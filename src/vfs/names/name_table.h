@@ -4,10 +4,12 @@
 #include <optional>
 #include <vector>
 
-#include "base/state_codec.h"
 #include "vfs/inode/kernel_inode.h"
 
 namespace sparsefs::vfs {
+
+struct SavedBinding;
+struct ObjectTables;
 
 // What a file was opened for by one name. Any use but kNone makes the name resolve to the open file even after another
 // host has removed or replaced it.
@@ -33,9 +35,11 @@ class NameTable {
   // The names of `node` whose use is at least `min_use`, in the order in which they were bound.
   std::vector<EntryName> list_names(const KernelInode& node, NameUse min_use = NameUse::kNone) const;
 
- private:
-  friend StateCodec<NameTable>;
+  // For a handover.
+  std::vector<SavedBinding> export_state(ObjectTables& tables) const;
+  void import_state(const std::vector<SavedBinding>& saved, const ObjectTables& tables);
 
+ private:
   std::map<EntryName, Binding> bindings_;
   std::multimap<KernelInodeId, EntryName> names_by_node_;
 };

@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "base/state_archive.h"
+#include "base/struct_codec.h"
 #include "vfs/flush/flush_queries.h"
 #include "vfs/flush/flush_rules.h"
 
@@ -78,10 +78,10 @@ class RandomFile {
   bool send_event(const Event& event) {
     observe_file();
     // A state that has been through a handover behaves as the original.
-    FlushState loaded = load_state<FlushState>(save_state(state_).value()).value();
+    FlushState loaded = decode_struct<FlushState>(encode_struct(state_).value()).value();
     const FlushActions actions = apply_event(state_, event);
     EXPECT_EQ(describe_actions(apply_event(loaded, event)), describe_actions(actions));
-    EXPECT_EQ(save_state(loaded).value(), save_state(state_).value());
+    EXPECT_EQ(encode_struct(loaded).value(), encode_struct(state_).value());
     for (const actions::Action& action : actions) std::visit([&](const auto& item) { run_action(item); }, action);
     return find_action<actions::Refuse>(actions) == nullptr;
   }

@@ -1,6 +1,6 @@
-#include "vfs/state_transfer.h"
+#include "vfs/handover/state_transfer.h"
 
-#include "vfs/state_codecs.h"
+#include "vfs/handover/object_tables.h"
 
 namespace sparsefs::vfs {
 
@@ -17,26 +17,20 @@ bool StateTransfer::has_running_tasks() {
 // A task releases locks after it has ended.
 bool StateTransfer::is_idle() { return !has_running_tasks() && filesystem_.get_file_locks().is_idle(); }
 
-Result<std::string> StateTransfer::save_state(OpenHandles handles, const CallContext& context) {
+Result<SavedFilesystem> StateTransfer::save_state(const OpenHandles& handles, const CallContext& context) {
   TRY(session_.check_upload_location(context));
-  metadata::SessionState session = session_.suspend();
-  StateArchive archive;
-  archive.transfer_value(session);
-  archive.set_context(handles);
-  archive.transfer_value(filesystem_);
-  return archive.finish();
+  const metadata::SessionState session = session_.suspend();
+  ObjectTables tables;
+  SavedFilesystem saved = TRY(filesystem_.export_state(handles, tables));
+  saved.session = metadata::export_session(session, tables);
+  return saved;
 }
 
-Result<OpenHandles> StateTransfer::load_state(std::string_view state, const CallContext& context) {
+Result<OpenHandles> StateTransfer::load_state(const SavedFilesystem& saved, const CallContext& context) {
   set_paused(true);
-  metadata::SessionState session;
-  OpenHandles handles;
-  StateArchive archive(state);
-  archive.transfer_value(session);
-  if (archive.should_create()) TRY(session_.adopt_state(session, context));
-  archive.set_context(handles);
-  archive.transfer_value(filesystem_);
-  TRY(archive.finish());
+  ObjectTables tables;
+  TRY(session_.adopt_state(metadata::import_session(saved.session, tables), context));
+  OpenHandles handles = filesystem_.import_state(saved, tables);
   TRY(session_.check_adopted_uploads());
   return handles;
 }

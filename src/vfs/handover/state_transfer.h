@@ -26,11 +26,11 @@ class StateTransfer {
   // See Overlay::drain_staging().
   bool drain_staging() { return overlay_.drain_staging(); }
   // No request may run, nor any task, and staging must be drained. Until resume(), this process deletes no pin.
-  Result<std::string> save_state(OpenHandles handles, const CallContext& context);
+  Result<SavedFilesystem> save_state(const OpenHandles& handles, const CallContext& context);
 
   // The filesystem must not have served a request. From this call until resume(), the process must exit without running
-  // destructors, which would release the pins and locks of the process that saved `state`.
-  Result<OpenHandles> load_state(std::string_view state, const CallContext& context);
+  // destructors, which would release the pins and locks of the process that made `saved`.
+  Result<OpenHandles> load_state(const SavedFilesystem& saved, const CallContext& context);
 
   // Makes this process the owner of the state that it has saved or loaded.
   void resume();

@@ -1,21 +1,21 @@
-#include "base/state_archive.h"
+#include "base/struct_codec.h"
 
 namespace sparsefs {
 
-void StateArchive::record_failure(std::string message) {
+void StructCodec::record_failure(std::string message) {
   if (!error_) error_ = {ErrorCode::kUnsupported, std::move(message)};
   input_ = {};
 }
 
-Result<std::string> StateArchive::finish() {
+Result<std::string> StructCodec::finish() {
   if (!input_.empty()) record_failure(std::format("the state has {} bytes after its end", input_.size()));
   if (error_) return std::unexpected(*error_);
   return std::move(output_);
 }
 
 // LEB128.
-uint64_t StateArchive::transfer_integer(uint64_t value) {
-  if (!is_loading_) {
+uint64_t StructCodec::transfer_integer(uint64_t value) {
+  if (!is_decoding_) {
     uint64_t remainder = value;
     for (; remainder >= 0x80; remainder >>= 7) output_.push_back(static_cast<char>(remainder | 0x80));
     output_.push_back(static_cast<char>(remainder));
@@ -32,16 +32,16 @@ uint64_t StateArchive::transfer_integer(uint64_t value) {
   return 0;
 }
 
-size_t StateArchive::transfer_size(size_t size) {
+size_t StructCodec::transfer_size(size_t size) {
   size = transfer_integer(size);
-  if (!is_loading_ || size <= input_.size()) return size;
+  if (!is_decoding_ || size <= input_.size()) return size;
   record_failure(std::format("a size of {} exceeds the state", size));
   return 0;
 }
 
-void StateArchive::transfer_library_type(std::string& text) {
+void StructCodec::transfer_library_type(std::string& text) {
   const size_t size = transfer_size(text.size());
-  if (is_loading_) {
+  if (is_decoding_) {
     text = input_.substr(0, size);
     input_.remove_prefix(size);
   } else {
@@ -49,8 +49,8 @@ void StateArchive::transfer_library_type(std::string& text) {
   }
 }
 
-bool StateArchive::transfer_name(std::string_view name) {
-  if (!is_loading_) {
+bool StructCodec::transfer_name(std::string_view name) {
+  if (!is_decoding_) {
     const auto [entry, is_new] = name_ids_.try_emplace(name.data(), name_ids_.size());
     transfer_integer(entry->second);
     if (is_new) transfer_value(names_.emplace_back(name));
@@ -67,23 +67,10 @@ bool StateArchive::transfer_name(std::string_view name) {
   return true;
 }
 
-void StateArchive::end_object() {
+void StructCodec::end_struct() {
   if (transfer_name("") || error_) return;
   record_failure(
       std::format("the state has a field '{}' that this release does not know", names_[next_name_id_.value_or(0)]));
-}
-
-uint64_t StateArchive::find_object_id(const void* address) const {
-  const auto found = object_ids_.find(address);
-  return found == object_ids_.end() ? 0 : found->second;
-}
-
-std::shared_ptr<void> StateArchive::get_object(uint64_t id, std::type_index type) {
-  if (id == 0) return nullptr;
-  const Object* object = id <= objects_.size() ? &objects_[id - 1] : nullptr;
-  if (object != nullptr && object->pointer && (object->type == type || type == typeid(void))) return object->pointer;
-  record_failure(std::format("the state has no object {} of type {}", id, type.name()));
-  return nullptr;
 }
 
 }  // namespace sparsefs
