@@ -24,7 +24,7 @@ every other committed byte, are protected as before.
 **The remaining cause.** Each of the 15 rounds had a commit after the array's creation, by the close of one worker. A commit stores whole pages, so the zeros beside
 the finished rows became data, and the next store to them was a checkpoint edit.
 
-**Second fix.** The mount remembers the revision that the file had when the stores began. After `SIGTERM`, a zero that is a hole in that revision still counts as a
+**A second fix, which was undone** (18779f5b and f92cc423). The mount remembers the revision that the file had when the stores began. After `SIGTERM`, a zero that is a hole in that revision still counts as a
 hole. It forgets the revision at a `write`, a truncation, an `fsync` or `msync`, a close by the file's only process, and the last RELEASE. Every byte that is not zero is
 protected as before.
 
@@ -33,7 +33,8 @@ the head; 0.4.0 leaves a draft. Two adjacent committed pages that have only zero
 (`test_terminated_edit_of_a_finished_checkpoint_leaves_a_draft_beside_an_idle_opener`). Counting a single page lost rows in 8 of 240 runs of a pool, against none: each of those heads had one page
 of zeros, probably written back between a worker's page fault and its store.
 
-**A regression stays.** Such an edit is still committed if it changes only shorter runs of zeros. That case of the test is an expected failure. `fsync` or `msync` of the checkpoint prevents it.
+**Why it was undone.** Such an edit was still committed if it changed only shorter runs of zeros, and a pool whose parent has the array open makes the same calls. So the fix
+traded one silent fault for another, and tore a checkpoint that 0.4.0 keeps whole. The figures below are what it gained.
 
 **Workers that the pool replaces** (`maxtasksperchild=5`) still lost rows in 2 of 30 runs, against 15 with 0.4.0. The cause was not traced.
 
@@ -47,8 +48,8 @@ of zeros, probably written back between a worker's page fault and its store.
 Both builds ran alternately on a loaded machine. A pool that inherits its parent's mapping lost no row in 120 runs of either. An earlier prototype had counted 23 wrong runs
 of 240 for such a pool, with a program that was not kept.
 
-**Cost.** Two processes that fill a new array, one of which has closed it once, are this pool. If a scheduler ends them by `SIGTERM`, their rows so far are now committed,
-as they already were without that close.
+**Cost.** Two processes that fill a new array, one of which has closed it once, are this pool. If a scheduler ends them by `SIGTERM`, their rows so far were committed,
+as they already are without that close.
 
 **Rejected.**
 
@@ -67,6 +68,6 @@ In each pair the mount gets the same requests and the same signal.
 
 The mount keeps the old bytes, since a draft can be restored and a torn head may already have been loaded. Run the pool under `sparsefs edit`, or call `flush()` in the workers.
 
-**Tests.** `test_terminated_worker_fills_the_pages_that_another_worker_has_committed`, `test_killed_edit_of_zeros_that_no_pool_makes_leaves_a_draft`,
+**Tests.** `test_terminated_worker_fills_the_pages_that_another_worker_has_committed` (an expected failure), `test_killed_edit_of_zeros_that_no_pool_makes_leaves_a_draft`,
 `test_terminated_edit_of_the_zeros_of_an_unsynced_checkpoint_leaves_a_draft` and `test_killed_edit_of_the_last_byte_of_a_sparse_file_leaves_a_draft`. The second pair is the case of
 `test_terminated_worker_fills_a_new_memmap` with a partial commit, an expected failure.

@@ -44,64 +44,6 @@ Result<bool> follows_hole(const FileImage& image, uint64_t offset, const RangeRe
   return TRY(list_data_ranges(image, previous_byte, reader, context)).empty();
 }
 
-// Whether `is_change(range, old_bytes, new_bytes)` holds for a part of `changed_ranges` that is data in `image`.
-Result<bool> has_change_in_data(const FileImage& image, const Edit::Contents& contents,
-                                const std::vector<ByteRange>& changed_ranges, const RangeReader& reader,
-                                const CallContext& context,
-                                const std::function<Result<bool>(ByteRange, ByteSpan, ByteSpan)>& is_change) {
-  const auto read_range = [&](const FileImage& source, ByteRange range) {
-    ResolvedRange resolution = source.resolve_range(range);
-    return reader.read(resolution, range, context);
-  };
-  for (const ByteRange changed : changed_ranges) {
-    for (ByteRange window = changed; window.length > 0; window = {window.end(), changed.end() - window.end()}) {
-      const std::vector<ByteRange> data_ranges = TRY(list_data_ranges(image, window, reader, context));
-      for (const ByteRange range : data_ranges) {
-        const Buffer old_bytes = TRY(read_range(contents.base, range));
-        const Buffer new_bytes = TRY(read_range(contents.changes, range));
-        if (TRY(is_change(range, old_bytes.span(), new_bytes.span()))) return true;
-      }
-    }
-  }
-  return false;
-}
-
-bool changes_nonzero_byte(ByteSpan old_bytes, ByteSpan new_bytes) {
-  return !std::ranges::equal(old_bytes, new_bytes,
-                             [](uint8_t old_byte, uint8_t new_byte) { return old_byte == 0 || old_byte == new_byte; });
-}
-
-bool has_only_zeros(ByteSpan bytes) {
-  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
-}
-
-// Whether `image` has data, and only zeros, in the whole page at `offset`.
-Result<bool> is_stored_zero_page(const FileImage& image, uint64_t offset, const RangeReader& reader,
-                                 const CallContext& context) {
-  ByteRange page{offset, kPageSize};
-  if (page.end() > image.size) return false;
-  const std::vector<ByteRange> data_ranges = TRY(list_data_ranges(image, page, reader, context));
-  if (data_ranges.size() != 1 || data_ranges.front().length != kPageSize) return false;
-  ResolvedRange resolution = image.resolve_range(page);
-  const Buffer bytes = TRY(reader.read(resolution, page, context));
-  return has_only_zeros(bytes.span());
-}
-
-// Writeback sends only dirty pages, so a program has stored each page of zeros in `base`. The exception is a single
-// page, whose writeback came between a worker's page fault and its store.
-Result<bool> changes_stored_zeros(const FileImage& base, ByteRange range, ByteSpan old_bytes, ByteSpan new_bytes,
-                                  const RangeReader& reader, const CallContext& context) {
-  const uint64_t first_page_index = (kPageSize - range.offset % kPageSize) % kPageSize;
-  for (uint64_t index = first_page_index; index + kPageSize <= range.length; index += kPageSize) {
-    if (!has_only_zeros(old_bytes.subspan(index, kPageSize)) || has_only_zeros(new_bytes.subspan(index, kPageSize)))
-      continue;
-    const uint64_t offset = range.offset + index;
-    if (offset > 0 && TRY(is_stored_zero_page(base, offset - kPageSize, reader, context))) return true;
-    if (TRY(is_stored_zero_page(base, offset + kPageSize, reader, context))) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 Result<bool> changes_base_data(const Edit& edit, const RangeReader& reader, format::ExtentTrees& trees,
@@ -109,25 +51,25 @@ Result<bool> changes_base_data(const Edit& edit, const RangeReader& reader, form
   if (!edit.contents) return edit.overwrites_base;
   const Edit::Contents& contents = *edit.contents;
   if (edit.is_base_committed && contents.base.trees->front().revision.data_bytes == 0) return false;
+  const auto read_range = [&](const FileImage& image, ByteRange range) {
+    ResolvedRange resolution = image.resolve_range(range);
+    return reader.read(resolution, range, context);
+  };
   const std::vector<ByteRange> changed_ranges = TRY(list_changed_ranges(contents, trees, context));
-  const auto changes_data_of = [&](const FileImage& image) {
-    const auto is_change = [&](ByteRange range, ByteSpan old_bytes, ByteSpan new_bytes) -> Result<bool> {
-      if (std::ranges::equal(old_bytes, new_bytes)) return false;
-      // numpy.memmap sizes a new file by a write of one zero at its end.
-      const bool is_final_zero = range.offset + 1 == image.size && old_bytes[0] == 0;
-      return !is_final_zero || !TRY(follows_hole(image, range.offset, reader, context));
-    };
-    return has_change_in_data(image, contents, changed_ranges, reader, context, is_change);
-  };
-  if (!edit.origin) return changes_data_of(contents.base);
-  const auto changes_stored_bytes = [&](ByteRange range, ByteSpan old_bytes, ByteSpan new_bytes) -> Result<bool> {
-    if (changes_nonzero_byte(old_bytes, new_bytes)) return true;
-    return changes_stored_zeros(contents.base, range, old_bytes, new_bytes, reader, context);
-  };
-  if (TRY(has_change_in_data(contents.base, contents, changed_ranges, reader, context, changes_stored_bytes)))
-    return true;
-  return changes_data_of(
-      {.size = edit.origin->size, .trees = std::make_shared<const TreeStack>(1, PinnedTree{*edit.origin})});
+  for (const ByteRange changed : changed_ranges) {
+    for (ByteRange window = changed; window.length > 0; window = {window.end(), changed.end() - window.end()}) {
+      const std::vector<ByteRange> data_ranges = TRY(list_data_ranges(contents.base, window, reader, context));
+      for (const ByteRange range : data_ranges) {
+        const Buffer old_bytes = TRY(read_range(contents.base, range));
+        const Buffer new_bytes = TRY(read_range(contents.changes, range));
+        if (std::ranges::equal(old_bytes.span(), new_bytes.span())) continue;
+        // numpy.memmap sizes a new file by a write of one zero at its end.
+        const bool is_final_zero = range.offset + 1 == contents.base.size && old_bytes.span()[0] == 0;
+        if (!is_final_zero || !TRY(follows_hole(contents.base, range.offset, reader, context))) return true;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace sparsefs::overlay

@@ -288,7 +288,7 @@ Status DataPath::record_own_stores(FileHandle& handle, const Caller& closer) {
                           (process.phase == ProcessPhase::kKilled && has_storing_inheritor(handle, process));
   if (process.phase != ProcessPhase::kRunning) faults.remove_process(process.id);
   if (!has_stored || !handle.get_file()->get_state().is_dirty) return {};
-  return handle.get_flush_controller().begin_change(handle, closer, ChangeKind::kStore);
+  return handle.get_flush_controller().begin_change(handle, closer);
 }
 
 // One worker's read-ahead can fill every page of its sibling, whose stores then send no request. So once a worker has

@@ -73,8 +73,7 @@ void record_death(Transition& transition, DeathPolicy policy, const DeathDetails
       .death_id = death_id,
       .policy = policy,
       .needs_synced_base = policy == DeathPolicy::kProtectSyncedBase || state.file.has_lock_holder,
-      .exiting_process_id = details.exiting_process_id,
-      .origin = details.may_have_finished ? state.store_origin : std::nullopt});
+      .exiting_process_id = details.exiting_process_id});
 }
 
 void decide_deaths(Transition& transition) {

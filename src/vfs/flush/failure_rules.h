@@ -17,7 +17,6 @@ struct Transition {
 
 struct DeathDetails {
   bool is_active_writer = false;
-  bool may_have_finished = false;               // It was ended by kPoolSignal.
   bool precedes_writeback = false;              // See Death.
   std::optional<ProcessId> exiting_process_id;  // See actions::ClassifyDeath.
 };

@@ -48,7 +48,6 @@ struct ClassifyDeath {
   bool needs_synced_base = false;  // An unsynced base is not protected.
   // A process that may have called exit instead, which only its end will show.
   std::optional<ProcessId> exiting_process_id;
-  std::optional<format::Revision> origin;  // See overlay::Edit.
 };
 // Cancels the running periodic commit unless has_living_writer() holds. ClassifyDeath does that too.
 struct CancelPeriodicCommit {};
@@ -93,8 +92,6 @@ struct UntrackHandle {
   HandleId handle_id = kUntrackedHandle;
 };
 struct ClearExitWatches {};
-// Sends BaseObserved at once.
-struct ObserveBase {};
 // With `commit=fsync`, only RELEASE shows that a close was the last, so later calls wait a while for it.
 struct SetReleaseDeadline {};
 struct WakeWaiters {};
@@ -103,7 +100,7 @@ using Action =
     std::variant<Refuse, InspectMappings, ContinueCommit, StartCommit, ClassifyDeath, CancelPeriodicCommit,
                  StartResolution, DiscardChanges, RecordFirstWrite, RecordChange, RecordCleanFile,
                  RecordSuccessfulFlush, RecordConflict, RecordFailedTruncation, RecordClose, RecordCloser, SetMapped,
-                 SetPositionedWrites, UntrackHandle, ClearExitWatches, ObserveBase, SetReleaseDeadline, WakeWaiters>;
+                 SetPositionedWrites, UntrackHandle, ClearExitWatches, SetReleaseDeadline, WakeWaiters>;
 
 }  // namespace actions
 

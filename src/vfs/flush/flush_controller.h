@@ -38,7 +38,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   bool has_only_foreign_edit(FileHandle& handle, ProcessIdentity process);
 
   // Must precede the waits of each write, fallocate and clone by a process.
-  Status begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind = ChangeKind::kWrite);
+  Status begin_change(FileHandle& handle, const Caller& caller);
   // The result of these two must live until the change has been applied or has failed. The first must follow those
   // waits, during which the handle may have been revoked or its changes committed.
   Result<RunningChange> begin_application(FileHandle& handle, const Caller& caller,

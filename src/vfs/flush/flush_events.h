@@ -95,10 +95,6 @@ struct WritebackBegan {
 struct WritebackEnded {
   Writeback writeback;
 };
-// The file's last commit, or its base.
-struct BaseObserved {
-  format::Revision revision;
-};
 // The kernel has marked the pages clean, so every flush fails until the changes are discarded.
 struct WritebackFailed {};
 
@@ -250,15 +246,14 @@ struct Stopped : NeedsObservation {
   ProcessTime time;
 };
 
-using Event =
-    std::variant<FileObserved, HandlesObserved, HandleOpened, OtherDescriptorsCounted, OtherDescriptorClosed,
-                 HandleReleased, WriterIdentified, ExitWatchRemoved, ChangeRequested, ApplicationBegan,
-                 ApplicationEnded, ChangeOvertaken, WritebackBegan, WritebackEnded, BaseObserved, WritebackFailed,
-                 PagesCached, PageReadBegan, OpenerInspected, OnlyMapperFound, FlushRequested, CutTaken, FlushEnded,
-                 BackgroundCutTaken, BackgroundCommitEnded, CloseBegan, CloseEndedWithoutFlush, CloseFlushEnded,
-                 DiscardReported, DuplicateFound, TruncationFailed, UnsyncedCloseDetected, ThreadKilled,
-                 ClosedMapperKilled, WatchedWriterKilled, DyingWriterTimedOut, DeathClassified, BarrierReached,
-                 BarrierFailed, DiscardRequested, ResolutionBegan, StopRequested, Stopped>;
+using Event = std::variant<FileObserved, HandlesObserved, HandleOpened, OtherDescriptorsCounted, OtherDescriptorClosed,
+                           HandleReleased, WriterIdentified, ExitWatchRemoved, ChangeRequested, ApplicationBegan,
+                           ApplicationEnded, ChangeOvertaken, WritebackBegan, WritebackEnded, WritebackFailed,
+                           PagesCached, PageReadBegan, OpenerInspected, OnlyMapperFound, FlushRequested, CutTaken,
+                           FlushEnded, BackgroundCutTaken, BackgroundCommitEnded, CloseBegan, CloseEndedWithoutFlush,
+                           CloseFlushEnded, DiscardReported, DuplicateFound, TruncationFailed, UnsyncedCloseDetected,
+                           ThreadKilled, ClosedMapperKilled, WatchedWriterKilled, DyingWriterTimedOut, DeathClassified,
+                           BarrierReached, BarrierFailed, DiscardRequested, ResolutionBegan, StopRequested, Stopped>;
 
 }  // namespace events
 }  // namespace sparsefs::vfs

@@ -160,8 +160,6 @@ void FlushExecutor::run_action(const actions::Action& any_action) {
       [&](const ClearExitWatches&) REQUIRES(mutex) { exit_watches.clear(); },
       [&](const SetReleaseDeadline&)
           REQUIRES(mutex) { release_deadline_ = make_deadline(shared.environment.options.resolution_timeout); },
-      [&](const ObserveBase&)
-          REQUIRES(mutex) { send_event(events::BaseObserved{shared.inodes.get_inode(node).head.revision}); },
       [&](const WakeWaiters&) { state_changed_.notify_all(); }};
   std::visit(runners, any_action);
 }
@@ -272,7 +270,7 @@ void FlushExecutor::start_background_commit(Flush flush) {
 void FlushExecutor::start_classification(const actions::ClassifyDeath& action) {
   std::vector<overlay::Edit> edits;
   if (may_abandon_changes(action.policy) && action.policy != DeathPolicy::kAbandon) {
-    edits = shared.inodes.get_file(node)->list_edits(action.origin);
+    edits = shared.inodes.get_file(node)->list_edits();
   }
   for (overlay::Edit& edit : edits) edit.is_base_cut_by_sync |= state_.killed_writers.has_sync_cut(edit.base_change);
   auto exit_watch = action.exiting_process_id ? exit_watches.at(*action.exiting_process_id) : nullptr;

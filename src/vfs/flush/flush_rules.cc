@@ -64,7 +64,6 @@ void apply_rule(Transition& transition, const events::HandleReleased& event) {
   transition.add_action(actions::UntrackHandle{event.handle_id});
   if (state.writers.handles.empty()) {
     transition.add_action(actions::ClearExitWatches{});
-    state.store_origin.reset();
     state.process_by_thread.clear();
   }
   transition.add_action(actions::WakeWaiters{});
@@ -121,13 +120,6 @@ void apply_rule(Transition& transition, const events::WritebackBegan& event) {
   transition.add_action(actions::RecordChange{});
   record_writeback(transition.state, event.writeback);
   apply_rule(transition, events::ApplicationBegan{});
-  if (!transition.state.store_origin && !transition.state.is_pending(transition.state.writers.call_flush)) {
-    transition.add_action(actions::ObserveBase{});
-  }
-}
-
-void apply_rule(Transition& transition, const events::BaseObserved& event) {
-  transition.state.store_origin = event.revision;
 }
 
 void apply_rule(Transition& transition, const events::WritebackEnded& event) {
@@ -189,7 +181,6 @@ void end_flush(Transition& transition, FlushNumber flush, bool has_succeeded) {
   FlushState& state = transition.state;
   state.close.end_flush(flush, has_succeeded);
   update_positioned_writes(transition);
-  if (state.killed_writers.is_sync_cut(flush)) state.store_origin.reset();
   state.killed_writers.remove_cut(flush, has_succeeded);
   decide_deaths(transition);
   if (state.close.phase == ClosePhase::kNormal) state.is_discard_requested = false;
@@ -234,8 +225,7 @@ void apply_rule(Transition& transition, const events::CloseBegan& event) {
 void record_death_at_close(Transition& transition, const events::CloseEndedWithoutFlush& event) {
   FlushState& state = transition.state;
   const ClosingProcess& closer = event.closer;
-  DeathDetails details{.is_active_writer = has_active_writer(state, closer.process.id),
-                       .may_have_finished = closer.signal_number == kPoolSignal};
+  DeathDetails details{.is_active_writer = has_active_writer(state, closer.process.id)};
   if (closer.phase == ProcessPhase::kKilled && closer.signal_number == 0 && event.has_exit_watch) {
     details.exiting_process_id = closer.process.id;
   }
@@ -309,8 +299,6 @@ void apply_rule(Transition& transition, const events::CloseFlushEnded& event) {
   } else if (!has_succeeded) {
     record_failed_close(transition, event);
   }
-  // The close of the only process ends its edit, whereas that of a worker commits the unfinished rows of the others.
-  if (!has_other_process(state, event.closer.process)) state.store_origin.reset();
   if (event.flush && !continues_flush) end_flush(transition, *event.flush, has_succeeded);
   record_close(state, event.handle_id, event.closer, start_flush, /*covers_all_handles=*/true);
   start_resolution(transition);

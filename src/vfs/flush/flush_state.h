@@ -27,7 +27,6 @@ enum class ChangeKind {
   // Does not make the process a writer of a handle that a failed writer shares: the shell of `sh -c 'cmd > file'` has
   // truncated the file, but cannot finish the save.
   kTruncation,
-  kStore,  // Stores to a mapping that are attributed to the process. They make it a writer.
 };
 
 // A copy of what FileHandle knows. The first four members never change, so they need no observation.
@@ -100,7 +99,6 @@ struct WriterTable {
   // These cover released handles too.
   FlushNumber change_flush = 0;
   FlushNumber writeback_flush = 0;
-  FlushNumber call_flush = 0;  // Of a change by a system call, unlike a store.
   FlushNumber positioned_write_flush = 0;
   FlushNumber unlocked_change_flush = 0;  // Of a change while the file had no write lock.
   FlushNumber closed_change_flush = 0;    // Of a change whose process has closed the file without being killed.
@@ -116,9 +114,6 @@ struct FlushState {
   // By thread ID and lock owner. Saves a read of /proc for each write.
   std::map<std::pair<ThreadId, uint64_t>, ProcessId> process_by_thread;
   size_t running_change_count = 0;  // See RunningChange.
-  // The revision since which a group of processes has changed the file only by stores, and has neither synced nor
-  // finally closed it. Writeback commits whole pages, so the zeros that were holes in it are no checkpoint data.
-  std::optional<format::Revision> store_origin;
   ProcessTime last_kill_time;
   // Of the last death, or RELEASE, that has left changes to a commit in the background.
   FlushNumber orphaned_change_flush = 0;

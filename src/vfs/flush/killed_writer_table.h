@@ -62,7 +62,6 @@ struct KilledWriterTable {
   bool has_unclassified_death() const;
   // Whether a running flush with a number below `flush` has taken its cut.
   bool has_cut_before(FlushNumber flush) const { return !cuts.empty() && cuts.begin()->first < flush; }
-  bool is_sync_cut(FlushNumber flush) const { return cuts.contains(flush) && cuts.at(flush).is_sync; }
   bool has_sync_cut(overlay::ChangeNumber last_change) const;
   // While either is true, only an fsync may commit the cut of `flush`.
   bool follows_undecided_death(FlushNumber flush) const;

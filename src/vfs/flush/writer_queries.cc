@@ -90,12 +90,6 @@ bool has_active_writer(const FlushState& state, std::optional<ProcessId> process
   });
 }
 
-bool has_other_process(const FlushState& state, ProcessIdentity process) {
-  const auto is_other = [&](const ProcessRecord& other) { return compare_processes(other.process, process) == false; };
-  return std::ranges::any_of(
-      list_handles(state), [&](const HandleRecord& handle) { return std::ranges::any_of(handle.processes, is_other); });
-}
-
 std::set<ProcessId> list_active_writers(const FlushState& state) {
   std::set<ProcessId> process_ids;
   for (const HandleRecord& handle : list_handles(state)) {

@@ -26,8 +26,6 @@ bool may_have_pending_stores(const FlushState& state, const HandleRecord& handle
 ProcessRole get_role(const FlushState& state, ProcessIdentity process, HandleId closed_handle_id = kUntrackedHandle);
 // Whether a writer with a pending change certainly still holds the file; with `process_id`, whether that one does.
 bool has_active_writer(const FlushState& state, std::optional<ProcessId> process_id = {});
-// Whether an opener or a writer that has not exited is certainly not `process`.
-bool has_other_process(const FlushState& state, ProcessIdentity process);
 std::set<ProcessId> list_active_writers(const FlushState& state);
 // Whether a handle that no failed writer shares has pending stores or a deferred close. Its close or its RELEASE will
 // commit them.

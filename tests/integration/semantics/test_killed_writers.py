@@ -89,6 +89,7 @@ def start_worker_beside_a_partial_commit(testbed, length):
 
 
 @requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a preempted edit beside an opener makes the same calls")
 @pytest.mark.parametrize("length", [30, 30_000], ids=["no hole left", "holes left"])
 def test_terminated_worker_fills_the_pages_that_another_worker_has_committed(testbed, length):
     start_worker_beside_a_partial_commit(testbed, length).run_statements("array[:] = 1").kill_process(signal.SIGTERM)
@@ -131,19 +132,7 @@ def test_terminated_edit_of_the_zeros_of_an_unsynced_checkpoint_leaves_a_draft(t
 
 
 @requires_shared_mappings
-@pytest.mark.parametrize(
-    "offset",
-    [
-        pytest.param(MIB // 4, id="page of zeros"),
-        pytest.param(
-            8,
-            id="zeros beside data",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a pool whose parent has the array open makes the same calls"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("offset", [MIB // 4, 8], ids=["page of zeros", "zeros beside data"])
 def test_terminated_edit_of_a_finished_checkpoint_leaves_a_draft_beside_an_idle_opener(testbed, offset):
     map_file = f"{OPEN_FILE}; mapping = mmap.mmap(fd, 0)"
     checkpoint = apply_delta(bytes(MIB), b"weights")

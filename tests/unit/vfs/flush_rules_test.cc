@@ -30,10 +30,10 @@ Event release_handle(HandleId handle_id) { return HandleReleased{.handle_id = ha
 Event end_flush(FlushNumber flush, bool has_succeeded) {
   return FlushEnded{.flush = flush, .has_succeeded = has_succeeded};
 }
-Event kill_writer(int signal_number = SIGKILL) {
+Event kill_writer() {
   return CloseEndedWithoutFlush{
       .handle_id = kWriterHandle,
-      .closer = {.process = kWriter, .phase = ProcessPhase::kKilled, .signal_number = signal_number},
+      .closer = {.process = kWriter, .phase = ProcessPhase::kKilled, .signal_number = SIGKILL},
       .action = CloseAction::kRecordDeath};
 }
 Event classify_death(std::optional<overlay::ChangeNumber> protected_base) {
@@ -196,21 +196,6 @@ TEST(FlushRulesTest, PeriodicCommitIsConditionalOnceTheChangedHandleIsReleased) 
       run_events(state, {observe_file(true, CommitPolicy::kAlways), release_handle(kWriterHandle)});
   EXPECT_NE(find_action<actions::CancelPeriodicCommit>(list), nullptr);
   EXPECT_EQ(choose_periodic_commit(state), CommitKind::kBackground);
-}
-
-TEST(FlushRulesTest, OnlyATerminatedWorkerIsJudgedByTheHolesBeforeTheStores) {
-  const Events stores{FlushRequested{}, end_flush(1, true), WritebackBegan{{kWriterHandle}}, BaseObserved{{.size = 8}}};
-  const Event attribute_stores = ChangeRequested{{kWriterHandle, kWriter, ChangeKind::kStore}};
-  const auto has_origin = [&](const Events& events, int signal_number) {
-    FlushState state;
-    const FlushActions list = run_events(state, join_events(join_events(stores, events), {kill_writer(signal_number)}));
-    return find_action<actions::ClassifyDeath>(list)->origin.has_value();
-  };
-  EXPECT_TRUE(has_origin({}, SIGTERM));
-  EXPECT_TRUE(has_origin({attribute_stores, FlushRequested{}, CutTaken{2, 2}, end_flush(2, true)}, SIGTERM));
-  EXPECT_FALSE(has_origin({}, SIGKILL));
-  EXPECT_FALSE(has_origin({request_write(kOtherHandle, kOther)}, SIGTERM));
-  EXPECT_FALSE(has_origin({FlushRequested{CommitKind::kSync}, CutTaken{2, 2, true}, end_flush(2, true)}, SIGTERM));
 }
 
 }  // namespace
