@@ -55,4 +55,42 @@ trimmed revision without its data, but loses no confirmed head.
 
 ## What waiting costs
 
-MEASUREMENTS
+`python -m bench.time_commits` with three binaries that take turns, on 3 store nodes and 3 etcd members of one 32-core machine. Other work
+kept its load at 80 to 140, so the tails are noisy. The third binary writes the same log, but only sweeps wait for it: `EtcdClient::execute`
+skips `confirm_record`.
+
+| 2,000 times `fsync` of 4 KiB; p50 and p99 in ms | Release 0.4.0 | Commits wait | Only sweeps wait |
+|---|---|---|---|
+| Run 1 | 6.9, 32 | 10.4, 61 | 7.1, 24 |
+| Run 2 | 7.5, 33 | 11.2, 38 | 7.5, 30 |
+| Run 3 | 18.9, 49 | 23.2, 86 | 19.5, 50 |
+| 2,000 commits at one instant from 8 mounts, 3 runs | 1.09, 1.14, 1.08 s | 2.74, 1.44, 1.38 s, in 31, 27 and 17 appends | 1.13, 1.11, 0.99 s |
+
+The target for the p99 was 1.5 times that of 0.4.0. These runs gave 1.90, 1.16 and 1.73, so **it is not met here**; an idle machine was not
+measured, nor was Amazon S3. In an earlier run, a wait of 5.4 ms had 2.7 ms of compare-and-swap; the rest is the writer's read from etcd and the
+request to the service.
+
+A log that only sweeps wait for costs nothing measurable, and still keeps collection from deleting what a recovery needs. But the loss of etcd
+would undo up to a second of synced commits, and an etcd that has gone back would accept commits until the writer's next check. A cycle takes
+seconds, so waiting 4 ms is the default, and there is no switch.
+
+Not tried: the host could send its record with the ID of the preceding one, which etcd can return with the put of the counter. A service
+whose last record has that ID could then append without its read from etcd.
+
+## What testers found
+
+Language models that had not written the log tested it on live clusters. No run lost a confirmed save to a loss of etcd, an old disk or a fork of format 5. They found:
+
+| Finding | Fix |
+|---|---|
+| In a full store the anchor filled after some 600 renames. Renames, truncations and `delete-backup` then failed. The first guess, that the anchor's 256 KiB were slack enough, was wrong | Each node keeps a 32nd of its disk, at most 1 GiB, for the log |
+| The rebuild reserve made an upgraded store full, and it refused the checkpoint and the recovery | Those puts may use the reserve. The version rises only if a 1 MiB chunk fits |
+| A log service kept the code with which it had started, so the log had fewer copies than the data | It follows the parity that the hosts announce |
+| `status` was silent while the log belonged to another etcd | It reports that |
+
+## Left
+
+- The same bytes of a request must not reach etcd twice. A client never sends them twice, since each copy has a new record ID. A proxy that
+  repeats requests before an external etcd can rewrite a record, and the log then refuses that etcd until a recovery.
+- An update that nobody waits for is visible before it is confirmed, and so is a commit to other hosts.
+- A full bucket, or a node whose space for the log is used up, confirms nothing until a collection has freed space.

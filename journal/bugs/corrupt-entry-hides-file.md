@@ -34,3 +34,9 @@ lost disk would let two flipped bits lose commits.
 **Test.** `test_corrupt_directory_entry_hides_no_file`, `test_single_member_with_a_corrupt_key_starts_only_on_request` and
 `test_member_with_a_corrupt_key_copies_the_others_before_it_serves` in `tests/integration/faults/test_etcd_divergence.py`.
 `test_corrupt_key_without_a_checksum_hides_no_file_after_a_restart` there is expected to fail.
+
+**From format version 5,** maintenance adds the missing checksums, and each collection compares etcd with the [metadata log](../metadata-log.md).
+After a mismatch nothing is deleted, `status` fails and names a key, and `metadata restore --from-store --overwrite` brings the key back. A lost
+page still gives `ENOENT` until that comparison, and the expected failure above remains for a cluster whose maintenance has not run yet.
+The tests are `test_collection_deletes_nothing_after_etcd_has_lost_keys` and `test_maintenance_adds_missing_checksums` in
+`tests/integration/faults/test_metadata_log.py`.

@@ -31,3 +31,7 @@ complete the quorum after a full stop, and an old machine that some members stil
 **Test.** `test_replaced_machine_does_not_start_beside_its_replacement` and
 `test_etcd_of_a_replaced_machine_cannot_resume_as_a_voter` in `tests/integration/faults/test_etcd_membership.py`. The second
 is expected to fail on etcd 3.4 with a voter down.
+
+**From format version 5,** such a quorum loses no confirmed commit: it lacks the last record of the [metadata log](../metadata-log.md), so it confirms
+and collects nothing. What remains is an outage until `metadata restore --from-store --overwrite`. The test is
+`test_replaced_machine_that_completes_a_quorum_undoes_no_confirmed_commit` in `tests/integration/faults/test_metadata_log.py`.
