@@ -137,10 +137,9 @@ TEST_F(EtcdClientTest, NeverTakesAMalformedReplyForAnAbsentKey) {
 TEST_F(EtcdClientTest, SendsRequestsLargerThanTheFlowControlWindow) {
   for (const char byte : {'a', 'b', 'c'}) {
     const std::string value(1400 * kKiB, byte);
-    unwrap(etcd.execute({.on_success = {Put{"sparsefs/large", value}}}, context));
-    EXPECT_ERROR(etcd.execute({.on_success = {Put{"sparsefs/large", std::string(4 * kMiB, byte)}}}, context),
-                 kTooLarge);
-    EXPECT_TRUE(unwrap(etcd.get("sparsefs/large", context)).value().value == value);
+    unwrap(etcd.execute({.on_success = {Put{"large", value}}}, context));
+    EXPECT_ERROR(etcd.execute({.on_success = {Put{"large", std::string(4 * kMiB, byte)}}}, context), kTooLarge);
+    EXPECT_TRUE(unwrap(etcd.get("large", context)).value().value == value);
   }
 }
 

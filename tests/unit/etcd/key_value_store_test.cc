@@ -73,7 +73,9 @@ TYPED_TEST(KeyValueStoreTest, UpdateOfAKeyIsRepeatedAfterAConcurrentChange) {
 
 TYPED_TEST(KeyValueStoreTest, RefusesWhatIsPastTheLimits) {
   unwrap(this->execute_operations(std::vector<Operation>(kMaxOperationCount, Get{"key"})));
-  EXPECT_ERROR(this->execute_operations(std::vector<Operation>(kMaxOperationCount + 2, Get{"key"})), kInvalidArgument);
+  EXPECT_ERROR(
+      this->execute_operations(std::vector<Operation>(kMaxOperationCount + kLogOperationCount + 2, Get{"key"})),
+      kInvalidArgument);
   EXPECT_ERROR(this->execute_operations({Put{"key"}, Put{"key"}}), kInvalidArgument);
   EXPECT_ERROR(this->execute_operations({Put{"", "value"}}), kInvalidArgument);
   EXPECT_ERROR(this->execute_operations({Put{"key", std::string(1600 * kKiB, 'v')}}), kTooLarge);

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kFileSize = 256 * kKiB;
 
+constexpr uint64_t kLastCatalogFormatVersion = 4;  // Later, the metadata log has the list of backups.
+
 class Backups : public testing::Test, protected MemoryCluster {
  protected:
   Backups() : MemoryCluster(4 * kFileSize) {}
@@ -83,6 +85,7 @@ TEST_F(Backups, BackupIsWholeIfItsFileIsRemovedAndCollectedWhileItIsTaken) {
 }
 
 TEST_F(Backups, ResentTransactionsLeaveOneBackup) {
+  etcd.set_format_version(kLastCatalogFormatVersion);
   etcd.set_fault_hook([](const etcd::Transaction&) { return MemoryKeyValueStore::Fault::kResent; });
   unwrap(backups.replace_automatic_backup(*session));
   unwrap(backups.replace_automatic_backup(*session));
@@ -91,6 +94,7 @@ TEST_F(Backups, ResentTransactionsLeaveOneBackup) {
 }
 
 TEST_F(Backups, AutomaticBackupIsDueAfterItsIntervalAndStaysUntilTheStoreListsItsSuccessor) {
+  etcd.set_format_version(kLastCatalogFormatVersion);
   EXPECT_TRUE(unwrap(backups.replace_automatic_backup_if_due(*session, 1h, get_wall_time())));
   const metadata::ImageRoot first = list_backups().at(0);
   EXPECT_FALSE(unwrap(backups.replace_automatic_backup_if_due(*session, 1h, first.time + 59min)));
@@ -107,6 +111,7 @@ TEST_F(Backups, AutomaticBackupIsDueAfterItsIntervalAndStaysUntilTheStoreListsIt
 }
 
 TEST_F(Backups, BackupsThatARestoredEtcdLacksSurviveCollectionAndAreImported) {
+  etcd.set_format_version(kLastCatalogFormatVersion);
   const etcd::Sequence restored_sequence = etcd.get_revision();
   unwrap(backups.take_manual_backup(*session, ""));
   const std::string second_contents = overwrite_file(id, kFileSize);

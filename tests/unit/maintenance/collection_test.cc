@@ -50,8 +50,8 @@ class RetainedFiles : public MetadataTest {
   }
 
   Result<CollectionReport> run_collection(std::function<void(uint64_t, bool)> progress = {}) {
-    return collect_garbage(etcd, store_, {.retention = metadata::RetentionPolicy{4}, .progress = std::move(progress)},
-                           contexts_);
+    return collect_garbage(unlogged_etcd_, store_,
+                           {.retention = metadata::RetentionPolicy{4}, .progress = std::move(progress)}, contexts_);
   }
 
   Result<FsckReport> run_check() {
@@ -75,6 +75,8 @@ class RetainedFiles : public MetadataTest {
 
   format::FileModel model_{7, 4, 16 * kMiB};
   FaultyChunkStore store_;
+  // Writes no log records, since `store_` has no metadata log.
+  etcd::EtcdClient unlogged_etcd_{*server.http, {.endpoints = {server.options.client_address}, .is_restorer = true}};
   const ContextFactory contexts_{std::chrono::minutes(5), Priority::kMaintenance};
   metadata::RootSnapshot snapshot_;
   std::vector<std::set<format::ChunkRef>> chunks_by_root_;

@@ -2,6 +2,7 @@
 
 #include "metadata/keys.h"
 #include "metadata/locks/lock_keys.h"
+#include "metadata/log_keys.h"
 #include "support/etcd_fixture.h"
 #include "support/memory_key_value_store.h"
 
@@ -39,6 +40,8 @@ TEST_F(FormatVersionTest, RisesOnlyWhenEveryHostAndStoreNodeSupportsIt) {
   EXPECT_EQ(raise_version().version, 2);
   unwrap(announce_store_version(store, "a", context));
   EXPECT_EQ(unwrap(read_format_state(store, context)).version, 2);
+  EXPECT_EQ(raise_version().version, 4) << "the store is not ready for the anchor";
+  put_key(keys::kAnchorPrepared, "");
   EXPECT_EQ(raise_version().version, etcd::kSupportedFormatVersion);
   EXPECT_EQ(unwrap(read_format_version(store, context)), etcd::kSupportedFormatVersion);
 }

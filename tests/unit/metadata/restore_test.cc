@@ -95,6 +95,12 @@ TEST_F(RestoreTest, FirstReleaseCannotParseTheGeneration) {
 }
 
 TEST_F(RestoreTest, PendingImportSurvivesAnotherRestore) {
+  // From format version 5 the metadata log has the list of backups, and nothing is imported.
+  std::ranges::find(backup.keys, keys::kFormat, &etcd::Put::key)->value = R"({"version":4})";
+  etcd::RestoreGeneration previous = unwrap(etcd::read_restore_generation(etcd, context));
+  previous.min_format_version = 4;
+  unwrap(etcd.execute(
+      {.on_success = {etcd::Put{etcd::kRestoreGenerationKey, etcd::encode_restore_generation(previous)}}}, context));
   const etcd::Sequence first_sequence = unwrap(restore_directly()).sequence;
   ++backup.sequence;
   for (const bool has_backup_list : {false, true}) {
