@@ -65,6 +65,7 @@ models.
 
 ## Metadata
 
+- [The metadata log](metadata-log.md), [its anchor](anchor.md), and [recovery from it](recovery-from-log.md)
 - [etcd, its JSON gateway and gRPC](etcd-choice.md)
 - [Restarting etcd when any disk may be old](etcd-restart.md)
 - [Keeping etcd under its quota](etcd-space.md)

@@ -34,3 +34,5 @@ The hosts lose r/n of the capacity: nothing with k+m nodes, 25% with eight nodes
 - A node's part of the reserve is released when it is listed as down, and not as its rebuild proceeds. Hosts that fill a nearly full store during the rebuild can take that part.
 - When a rebuilt node returns with its data, the surplus copies count as used until the next repair pass has deleted them.
 - After `nodes remove --force` the reserve covers r further losses, so a full store refuses saves until a node is added. The command prints that first.
+- A new node raises r if the cluster had fewer than k+2m nodes, and the old nodes then reserve part of their free space until data has moved. At 80% full, a tester saw 13 MiB free fall to 11.
+- A drain must leave an eighth of the hosts' capacity free, so it is refused at 88% of `df`, where the disks may be half empty.

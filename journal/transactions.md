@@ -73,3 +73,10 @@ the tree of an aged one, and repeats 32 MiB of data. Before the names were looke
 at a load average of 171 against 147. A second `save_pretrained` of a sharded 66 MiB model with one changed weight sent 3.1 MiB.
 
 All 19 programs of `test_edit_programs.py` leave the old contents when they are interrupted, and the new ones when they finish.
+
+## Found by a later test, and open
+
+A language model that had not written the code saw these, and none has a test yet.
+
+- `edit` ignores locks. A holder of `flock` on another host writes on the old base, and its commit reverts the edit under `conflict=replace`.
+- `policy set` on an existing directory of a working copy, and `chmod` of a file's working copy, are dropped with no error.

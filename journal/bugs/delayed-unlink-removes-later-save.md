@@ -34,3 +34,5 @@ commit waits 2 s.
 
 **Tests.** `test_delayed_unlink_or_rename_never_takes_a_later_commit`, `test_commits_do_not_starve_an_unlink_or_rename`,
 `test_appends_do_not_starve_the_rename_of_a_slower_host`.
+
+**Check of the proof.** A language model that had not written it rejected it, so this stays an open fault: neither equal requests, the kernel nor a promise decides it. Untried: making the rename conditional on the host's registration, which bounds the delay.

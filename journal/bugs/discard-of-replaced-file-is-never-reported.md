@@ -28,3 +28,5 @@ get no error. Remedy: check the writer's own `fsync` or `close`.
 **Tests.** `test_discard_of_a_file_that_another_host_had_replaced_is_reported`, `test_discard_is_not_reported_for_a_later_replacement`,
 `test_crash_is_not_reported_for_an_unrelated_replacement` and `test_crash_beside_a_file_that_another_host_had_replaced_is_reported`, whose last case is an expected failure.
 So are `test_crash_is_reported_for_a_replacement_that_has_changed_since` and `test_crash_is_reported_for_stores_that_followed_a_replacement`.
+
+**Check of the proof.** A language model that had not written it rejected it, so this stays an open fault: it holds for mappings, and the other two cases have no pair.

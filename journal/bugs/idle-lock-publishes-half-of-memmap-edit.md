@@ -25,3 +25,5 @@ For a writer that uses `write` and has closed nothing, the mount chooses the fir
 Two simpler rules were also built: one omitted writes from an unlock, and one published more half edits. Let the editor take the lock, or use `sparsefs edit`.
 
 **Test.** `test_idle_holder_does_not_publish_the_stores_of_a_living_mapper`, whose `memmap` cases are expected failures.
+
+**Check of the proof.** A language model that had not written it rejected it, so this stays an open fault: the working programs that it cites change the file under the lock, and an idle lock does not. Untried: an unlock that commits nothing if no change arrived under the lock. The pair with stores before the lock is equal, but has no test.

@@ -19,3 +19,5 @@ outage delay them without bound, while etcd shows the name. And to publish them 
 `FileLock` and `StrictSoftFileLock` work across hosts.
 
 **Test.** `test_other_host_reads_the_owner_of_an_open_marker`, an expected failure.
+
+**Check of the proof.** A language model that had not written it rejected it, so this stays an open fault: it holds for the default policy, but `commit=always` may publish early. Untried: a first periodic commit within 1 s.

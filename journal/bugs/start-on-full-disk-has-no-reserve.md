@@ -23,3 +23,5 @@ In the reverse case, files were changed before the disk filled, and synced after
 descriptor fails. Remedy: free 2 MiB there before the first start.
 
 **Tests.** `test_write_that_was_synced_on_a_full_data_directory_gives_no_error_after_a_crash`, and `test_lost_write_is_reported_if_the_first_start_was_on_a_full_data_directory`, an expected failure.
+
+**Check of the proof.** A language model that had not written it rejected it, so this stays an open fault: it assumes that only the local disk can hold the record. Untried: etcd, or the table of the helper process.

@@ -138,15 +138,18 @@ def test_rebuild_of_more_nodes_than_are_reserved_leaves_space_for_a_small_save(s
     cluster.restart(*remaining_names, *rack_names)  # Repair skips fragments that were just written.
     for name in rack_names:
         stop_node(cluster, name, fault)
-    minimum_bytes = min(5 * MIB, *list_free_bytes(cluster, remaining_names))
     cluster.add_node("maintenance")
     wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
     # The rebuild cannot complete, so each later pass could take more.
     metric = 'maintenance_passes_total{task="repair"}'
     pass_count = cluster.get_metric("maintenance-0", metric)
-    wait_until(lambda: cluster.get_metric("maintenance-0", metric) >= pass_count + 5, "five more passes")
-    assert min(list_free_bytes(cluster, remaining_names)) >= minimum_bytes - MIB  # Backups take some.
-    publish_file(cluster.mounts[0] / "small", 2 * MIB)
+
+    def has_finished_passes():
+        assert min(list_free_bytes(cluster, remaining_names)) >= 5 * MIB
+        return cluster.get_metric("maintenance-0", metric) >= pass_count + 10
+
+    wait_until(has_finished_passes, "ten more passes")
+    publish_file(cluster.mounts[0] / "small", 4 * MIB)
 
 
 @pytest.mark.parametrize(("parity_count", "fault"), [(1, "dead node"), (2, "dead node"), (2, "failed disk")])
