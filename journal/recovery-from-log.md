@@ -60,6 +60,7 @@ that is not behind.
 - A disk from before the log is at format version 4, where nothing consulted the anchor, so it confirmed saves. A language model that tested the change found that. Store nodes,
   and on S3 the log services, now refuse it, within about 5 s.
 - A backup file that was restored while every store node was down gave a cluster that confirmed nothing. That restore is now refused.
+- A full bucket could not release its automatic backup, because each change of the list waited for the log. Only a new backup waits now.
 - The history checker first reported 10 violations in 5 recoveries. All came from updates that were visible but unconfirmed: no flush that had succeeded was
   among them. Making every read wait for the log would remove them, at a cost on each open; it was not built. The checker's rules now allow exactly that case.
 

@@ -35,10 +35,10 @@ void log_newer_backups(const std::vector<ImageRoot>& backups, etcd::Sequence res
 
 bool BackupManager::has_log() { return etcd_.get_format_version() >= etcd::kMinLogFormatVersion; }
 
+// The log has confirmed each finished backup, and a sweep waits for it to have the deletions. A wait here would keep a
+// full bucket from ever releasing a backup.
 Status BackupManager::publish_backups(const metadata::ImageRootList& backups, const CallContext& context) {
-  if (!has_log()) return catalog_.publish_backups(backups, context);
-  TRY(metadata::confirm_updates(etcd_, context));
-  return {};
+  return has_log() ? metadata::check_no_log_refusal(etcd_, context) : catalog_.publish_backups(backups, context);
 }
 
 Result<metadata::ImageRootList> BackupManager::list_backups() {

@@ -79,8 +79,21 @@ def test_transient_error_of_minio_is_retried(start_s3_cluster, proxy, status, co
 FULL_DISK_DOCUMENT = b"<Error><Code>InternalError</Code><Message>write: no space left on device</Message></Error>"
 
 
+def test_full_bucket_releases_the_automatic_backup(start_s3_cluster, proxy):
+    cluster = start_s3_cluster({"maintenance.io_timeout": "4s"}, mounts=1)
+    publish_file(cluster.mounts[0] / "model", 8 * MIB)
+    cluster.add_node("maintenance")
+    wait_until(lambda: list_backups(cluster, "--from-store"), "the automatic backup")
+    cluster.kill("maintenance-0")
+    proxy.intercept = lambda request: (500, FULL_DISK_DOCUMENT) if request.method == "PUT" else None
+    (cluster.mounts[0] / "model").unlink()
+    cluster.restart("mount-0", is_cold=True)  # Releases the pins.
+    assert collect_garbage(cluster)["deleted_bytes"] > 8 * MIB
+
+
+@pytest.mark.format_4
 @pytest.mark.parametrize("is_backup_listed", [True, False], ids=["full disk", "unlisted backup"])
-def test_full_bucket_releases_the_automatic_backup(start_s3_cluster, proxy, is_backup_listed):
+def test_full_bucket_without_a_log_releases_the_automatic_backup(start_s3_cluster, proxy, is_backup_listed):
     cluster = start_s3_cluster({"maintenance.io_timeout": "4s"}, mounts=1)
     publish_file(cluster.mounts[0] / "model", 8 * MIB)
     refusal = (500, FULL_DISK_DOCUMENT) if is_backup_listed else (507, format_error_document("XMinioStorageFull"))
