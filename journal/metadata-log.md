@@ -66,8 +66,9 @@ skips `confirm_record`.
 | Run 3 | 18.9, 49 | 23.2, 86 | 19.5, 50 |
 | 2,000 commits at one instant from 8 mounts, 3 runs | 1.09, 1.14, 1.08 s | 2.74, 1.44, 1.38 s, in 31, 27 and 17 appends | 1.13, 1.11, 0.99 s |
 
-The target for the p99 was 1.5 times that of 0.4.0. These runs gave 1.90, 1.16 and 1.73, so **it is not met here**; an idle machine was not
-measured, nor was Amazon S3. In an earlier run, a wait of 5.4 ms had 2.7 ms of compare-and-swap; the rest is the writer's read from etcd and the
+The target for the p99 was 1.5 times that of 0.4.0. These runs gave 1.90, 1.16 and 1.73, so **it is not met**. A quiet machine confirmed that, in 4
+alternating runs of 1,500 commits with the 3 nodes on one disk: the p99 rose from 12.5 ms (11.2 to 14.0) to 22.7 ms (16.6 to 24.8), which is 1.8 times,
+and the p50 from 8.7 to 13.2 ms. Amazon S3 was not measured. In an earlier run, a wait of 5.4 ms had 2.7 ms of compare-and-swap; the rest is the writer's read from etcd and the
 request to the service.
 
 A log that only sweeps wait for costs nothing measurable, and still keeps collection from deleting what a recovery needs. But the loss of etcd
