@@ -23,7 +23,7 @@ MESSAGES: dict[str, dict[int, str]] = {
     "RequestOp": {1: "request_range RangeRequest", 2: "request_put PutRequest"}
     | {3: "request_delete_range RangeRequest", 4: "request_txn TxnRequest"},
     "RangeRequest": {1: "key bytes", 2: "range_end bytes", 3: "limit int", 4: "revision int"}
-    | {5: "sort_order int", 6: "sort_target int", 9: "count_only bool"},
+    | {5: "sort_order int", 6: "sort_target int", 9: "count_only bool", 10: "min_mod_revision int"},
     "PutRequest": {1: "key bytes", 2: "value bytes"},
     "Header": {2: "member_id int", 3: "revision int", 4: "raft_term int"},
     "StatusResponse": {1: "header Header", 4: "leader int", 10: "isLearner bool"},
@@ -31,7 +31,7 @@ MESSAGES: dict[str, dict[int, str]] = {
     "ResponseOp": {1: "response_range RangeResponse", 2: "response_put Empty"}
     | {3: "response_delete_range Empty", 4: "response_txn TxnResponse"},
     "RangeResponse": {2: "kvs KeyValue", 4: "count int"},
-    "KeyValue": {1: "key bytes", 2: "create_revision int", 3: "mod_revision int", 5: "value bytes"},
+    "KeyValue": {1: "key bytes", 2: "create_revision int", 3: "mod_revision int", 4: "version int", 5: "value bytes"},
 }
 
 

@@ -58,6 +58,8 @@ Status MetadataLog::confirm_record(const etcd::LogPosition& record, const CallCo
     const CallContext attempt = context.with_timeout(kRequestTimeout);
     Status status = TRY(open_writer(attempt))->confirm_record(record, attempt);
     schedule_compaction(/*is_idle=*/false);
+    // Another writer may be replacing an erased anchor, or another etcd member may have an intact record.
+    if (has_error_code(status, ErrorCode::kCorrupt)) status.error().code = ErrorCode::kUnavailable;
     return status;
   });
 }

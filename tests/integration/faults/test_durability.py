@@ -96,11 +96,13 @@ def test_status_fails_after_a_loss_until_no_revision_needs_the_chunks(start_clus
 
 def test_nodes_whose_directories_were_deleted_acknowledge_no_put(start_cluster):
     cluster = start_cluster(stores=6, mounts=1, meta=1, maintenance=0, config=CONFIG)
-    names = ["store-3", "store-4", "store-5"]
+    # Commits need the other three members of the anchor.
+    anchor_names = json.loads(cluster.run_with_config("status", "--json", check=False).stdout)["anchor"]["members"]
+    names = [node["name"] for node in cluster.list_nodes("store") if node["name"] not in anchor_names[:3]]
     for name in names:
         shutil.rmtree(get_data_directory(cluster, name))
     contents = publish_file(cluster.mounts[0] / "model", 16 * MIB)
-    assert get_problems(cluster).count("were deleted, moved or unmounted") == 3
+    assert get_problems(cluster).count("refuses writes: files in store_node.data_directory were deleted") == 3
     cluster.restart(*names)
     assert_file_equal(cluster, "model", contents)
 

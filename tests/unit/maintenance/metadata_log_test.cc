@@ -131,6 +131,7 @@ TEST_F(MetadataLogTest, AnchorStaysSmallWithoutCheckpoints) {
 
 TEST_F(MetadataLogTest, WaitingRecordsShareAppends) {
   std::vector<etcd::LogPosition> records;
+  records.reserve(2000);
   for (int index = 0; index < 2000; ++index)
     records.push_back(put_key(etcd, std::to_string(index), std::string(1500, 'v')));
   const uint64_t initial_version = unwrap(anchor.read(context)).version.number;
@@ -263,6 +264,7 @@ TEST_F(MetadataLogTest, FullStoreFreesRemovedFilesAndKeepsConfirmedHeads) {
 
   const metadata::RootSnapshot snapshot = unwrap(take_protected_snapshot());
   std::vector<format::Revision> revisions;
+  revisions.reserve(snapshot.roots.size());
   for (const metadata::CollectionRoot& root : snapshot.roots) revisions.push_back(root.head.revision);
   EXPECT_EQ(revisions, (std::vector{make_revision(3), make_revision(2)}));
   sweep_store(snapshot);
