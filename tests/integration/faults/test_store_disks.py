@@ -106,12 +106,13 @@ def test_nodes_of_one_machine_share_a_rack_by_default(start_cluster):
         assert [(mount / f"shard-{index}").read_bytes() for index in range(32)] == contents
 
 
-def fill_nodes_evenly(cluster):
-    """Stores 52 MiB as 39 MiB on each of four nodes. With a choice, a put prefers the faster node, and may fill it."""
-    for index in range(4):
-        cluster.kill(f"store-{index}")
+def fill_nodes_evenly(cluster, last_rack=("store-3",)):
+    """Stores 52 MiB as 39 MiB in each of four racks. With a choice, a put prefers the faster node, and may fill it."""
+    for index, names in enumerate([["store-0"], ["store-1"], ["store-2"], last_rack]):
+        for name in names:
+            cluster.kill(name)
         (cluster.mounts[0] / f"shard-{index}").write_bytes(os.urandom(13 * MIB))
-        cluster.restart(f"store-{index}", "mount-0", is_cold=True)
+        cluster.restart(*names, "mount-0", is_cold=True)
 
 
 def list_free_bytes(cluster, names):
@@ -128,13 +129,14 @@ def stop_node(cluster, name, fault):
 
 @pytest.mark.parametrize("fault", ["dead node", "failed disk"])
 def test_rebuild_of_more_nodes_than_are_reserved_leaves_space_for_a_small_save(start_cluster, fault):
-    config = {"store_node.capacity": "50MiB", "mount.io_timeout": "15s", "mount.chunk_size": "512KiB"}
+    """Each node has 50 MiB beside the space of the metadata log."""
+    config = {"store_node.capacity": "52852KiB", "mount.io_timeout": "15s", "mount.chunk_size": "512KiB"}
     config |= {"maintenance.interval": "1s", "maintenance.dead_node_timeout": "2s", "maintenance.repair_rate": 0}
     cluster = start_cluster(mounts=1, meta=1, maintenance=0, backend="nodes", config=config)
     rack_names = [cluster.add_node("store", {"store_node.rack": "a"})["name"] for _ in range(3)]
     remaining_names = ["store-0", "store-1", "store-2"]
     cluster.restart("mount-0", is_cold=True)
-    publish_file(cluster.mounts[0] / "checkpoint", 52 * MIB)
+    fill_nodes_evenly(cluster, rack_names)
     cluster.restart(*remaining_names, *rack_names)  # Repair skips fragments that were just written.
     for name in rack_names:
         stop_node(cluster, name, fault)
