@@ -9,6 +9,9 @@ detached the locks, and a request in between took the holder for a living one.
 
 **Fix.** The handle counts as closed until its locks are detached. A query waits up to 250 ms for a lock that has survived the close by its own process, which only an OFD lock does.
 
+**The fix was incomplete.** Its test failed once under load, and a loop of its calls in 2 of about 3,900 rounds, each after 250 ms. A released lock stays in the table until etcd has
+deleted its key, which a slow disk delays. A query or a nonblocking request now also waits up to 5 s for that deletion.
+
 **Rejected,** by reading. Waiting for every closed handle would delay each query of a POSIX lock after a forked child has exited, and LMDB sends one for each of its readers.
 
 **Cost.** A query takes 250 ms to report an OFD lock whose holder has closed a duplicate. A query on another host can still see the lock for a moment.

@@ -11,6 +11,7 @@ constexpr Duration kMaxPollInterval{50};
 constexpr Duration kPollIntervalPerQueuedRequest{5};
 constexpr Duration kMaxQueuedPollInterval{1000};
 constexpr int kHolderRetryDivisor = 10;
+constexpr Duration kKeyDeletionTimeout{5000};
 
 // Whether `owner` waits, directly or through other owners, for `target`.
 bool waits_for_owner(const std::multimap<uint64_t, uint64_t>& blocking_owners, uint64_t owner, uint64_t target) {
@@ -22,6 +23,15 @@ bool waits_for_owner(const std::multimap<uint64_t, uint64_t>& blocking_owners, u
     }
   }
   return visited.contains(target);
+}
+
+// A lock without a handle has been released, but stays in the table while the holder of the change mutex deletes its
+// key. Waits for that, and returns whether `request` then has no local conflict.
+bool wait_for_key_deletion(LockedFileTable& table, LockedFile& file, const FileLock& request, const Caller& caller) {
+  const std::optional<FileLock> conflict = table.get_locks(file).find_conflict(request);
+  if (conflict && conflict->handle == nullptr)
+    std::ignore = file.change_mutex.lock({make_deadline(kKeyDeletionTimeout), Priority::kCommit, caller.stop_token});
+  return !table.get_locks(file).find_conflict(request);
 }
 
 }  // namespace
@@ -87,7 +97,8 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
                                                          const Caller& caller) {
   KernelInode& node = *handle.get_node();
   if (LockedFilePointer file = table_.find_file(node)) {
-    const std::optional<FileLock> conflict = find_lasting_conflict(*file, request);
+    std::optional<FileLock> conflict = find_lasting_conflict(*file, request);
+    if (conflict && wait_for_key_deletion(table_, *file, request, caller)) conflict.reset();
     table_.remove_if_unused(std::move(file));
     if (conflict) return conflict;
   }
@@ -143,10 +154,15 @@ Status FileLocks::retry_until_granted(LockedFile& file, LockAttempt& attempt) {
       options_.release_timeout /
       (is_range_lock && table_.get_locks(file).has_lock_of_owner(request) ? kHolderRetryDivisor : 1);
   const auto start_time = clock_.now();
+  bool has_awaited_deletion = false;
   while (!TRY(changer_.try_change(file, attempt))) {
     const auto waited_time = std::chrono::duration_cast<Duration>(clock_.now() - start_time);
     const Duration timeout = attempt.local_conflict ? options_.release_timeout : remote_timeout;
     if (attempt.wait == nullptr && waited_time >= timeout) {
+      if (attempt.local_conflict && !std::exchange(has_awaited_deletion, true) &&
+          wait_for_key_deletion(table_, file, request, attempt.caller)) {
+        continue;
+      }
       return make_error(ErrorCode::kWouldBlock, "a conflicting lock is held");
     }
     const size_t queue_position = attempt.wait != nullptr ? attempt.wait->queue_position : 0;

@@ -229,6 +229,23 @@ def test_lock_of_an_open_file_description_ends_with_its_last_close(testbed):
         assert find_conflict(file.descriptor, fcntl.LOCK_EX, 0, 10)[0] == fcntl.F_WRLCK
 
 
+@pytest.mark.parametrize("call", ["query", "request"])
+def test_lock_of_an_open_file_description_ends_while_etcd_is_slow(start_cluster, call):
+    cluster = start_cluster(stores=1, mounts=1, meta=1, maintenance=0)
+    holder, other = (os.open(cluster.mounts[0] / "file", os.O_RDWR | os.O_CREAT) for _ in range(2))
+    lock_description(holder, fcntl.LOCK_EX, 0, 10)
+    cluster.pause("meta-0")
+    os.close(holder)
+    if call == "query":
+        is_free = BackgroundCall(lambda: find_conflict(other, fcntl.LOCK_EX, 0, 10)[0] == fcntl.F_UNLCK)
+    else:
+        is_free = BackgroundCall(try_lock, lock_description, other, fcntl.LOCK_EX, 0, 10)
+    time.sleep(1)
+    cluster.resume("meta-0")
+    assert is_free.result()
+    os.close(other)
+
+
 def test_other_locks_on_an_lmdb_reader_table_exclude_across_hosts(testbed):
     set_lmdb_policy(testbed)
     (testbed.remote / "lock.mdb").touch()
