@@ -1,0 +1,99 @@
+# Two stacked mounts
+
+## Problem
+
+One FUSE inode cannot have parallel writes and a page cache at once. A cached reader or a shared mapping serializes the writes, and
+`mmap` [deadlocks](bugs/mmap-against-parallel-write.md) with a parallel write of its own process. So serialized writes were the default. In a
+stand-alone daemon that discards its data, on 32 idle cores, those gave 4 GiB/s and 74 µs for a tiny write. Two mounts gave 27 GiB/s and 9 µs, also
+beside readers and mappings.
+
+Kernel functions are named as in Linux 6.12.124, whose source was read for each claim below.
+
+## Which request goes where
+
+The *outer* mount is the one that users see. The *backing* mount belongs to the same process and is attached to no path. It has one file for each open
+kernel inode, with the same node ID, and holds the page cache. Every outer handle is opened with FUSE passthrough to that file.
+
+| Call | Outer mount | Backing mount |
+|---|---|---|
+| Names, attributes, locks, `ioctl`, `fallocate`, `copy_file_range`, `lseek` | All | |
+| `open` | OPEN | OPEN, from the same thread, directly after the outer reply |
+| `read` and `write` of a direct handle | READ; WRITE, in parallel | |
+| `read` of a page-cache handle; any page fault | | READ |
+| `write` with `O_DSYNC` | Holds the inode lock, and sends only GETXATTR | WRITE, FSYNC |
+| `fsync`, `close` | FSYNC, FLUSH | Writeback, which the mount starts |
+| `msync`, `munmap` | | Writeback; FSYNC for `msync` |
+| The last descriptor is closed | RELEASE | |
+| The last descriptor and mapping are gone | | RELEASE |
+
+Both handles have the ID of one `vfs::FileHandle`, so `vfs` sees the same calls as with one mount. The backing handle of an `O_RDWR` open is direct,
+but never parallel. Its `mmap` therefore still drops the file's pages, on which the [attribution of stores](mappings-and-exits.md) depends, and waits for nothing.
+
+## Coherence
+
+The kernel keeps nothing coherent between the two inodes, so the mount does what the kernel does around a request of a single mount.
+
+| Event | Action on the backing file |
+|---|---|
+| A write over pages that may be cached | As before: `PageCacheGuard` keeps the bytes out of writeback, and the pages are invalidated |
+| FSYNC, FLUSH, a direct read, the source of a clone | Write the range back, if it may have dirty pages |
+| An extending write | See the next section |
+| Any other change of the size | The mount calls `statx` with `AT_STATX_FORCE_SYNC`, and answers with the new size. So its own thread truncates the pages, before the call that changed the size returns. That takes no inode lock |
+| A reader's GETATTR | It gets the size that the backing inode has already. If that changes before the reply is applied, `attr_version` makes the kernel ignore the reply |
+
+So no caller of `stat` or `read` ever truncates the page cache, and [that race](bugs/stat-after-remote-shrink-loses-mapped-stores.md) cannot occur.
+With `FUSE_EXPLICIT_INVAL_DATA`, a resize drops only the pages that it removes.
+
+### Appends
+
+The kernel pads the last page with zeros. Two things can then go wrong. A reader that holds a dropped page copies the padding once the size has risen.
+And from Linux 6.17 on, a writeback zeroes the page beyond the size, including bytes that an append has put there but whose size has not arrived yet.
+
+| The file has | The append |
+|---|---|
+| No `O_RDWR` handle, so no dirty page | Is also written to the backing file with `pwrite`. The kernel copies the bytes into the page, and raises the size afterwards, as a local filesystem does |
+| An `O_RDWR` handle | Drops the last page, until no read of it has begun meanwhile. Such reads end at the old size. Later ones wait until the kernel has the new size. So no page ever holds bytes beyond the kernel's size |
+
+The second protocol also runs with one mount. The waiting read has to ask the kernel for its size: `fuse_notify_store` raises the size, and then waits for
+the page lock that this read holds.
+
+| Rejected | Why |
+|---|---|
+| Every write to cached pages goes through the page cache | It would run under the backing inode's lock, with two more copies, beside any scanning reader. Overwrites have no known race |
+| `pwrite` for a file with dirty pages too | `fuse_fill_write_pages` unlocks the page before `fuse_write_update_attr` raises the size. A writeback in between zeroes the row |
+| `FUSE_WRITEBACK_CACHE` on the backing mount, which copies and raises the size under the page lock | `O_DSYNC` writes would arrive as writeback, with no thread, no `O_APPEND` and no error of their own. And `fuse_finish_open` would make writeback name the handle that was opened last, not the one that was mapped |
+| A store notification with the row | It raises the size before it copies |
+
+## The three hazards
+
+**A `flock` lasts while its mapping lives.** A mapping holds only the backing handle. The `FileHandle` is released when both RELEASE requests have come.
+
+**A kill during a call into the backing mount.** A thread of the daemon that waits there keeps the device open, so the kernel never ends the connection.
+The helper already answers such requests on the outer mount after a crash, from a shared table of headers. It does the same for the backing mount. If both
+processes are killed, the next start aborts both connections.
+
+**The cut of an `msync`.** It holds the backing inode's lock, and direct writes hold the outer one. The order of those locks is outer, then backing, so a
+barrier can deadlock: it waits for a holder of the outer lock that waits for the `msync`.
+
+Such a holder has the lock exclusively, so no direct write is partly applied, which is all that the barrier would show. `WriteGate` therefore takes the
+*arrival* of any request that holds the outer lock exclusively for a barrier. From then until its reply, the `msync` holds later writes back, as the inode
+lock would. With no write since the last such request, or with writes of its own thread only, it needs no barrier.
+
+One holder sends no such request: a passthrough write with `O_DSYNC` takes the outer lock, and then waits for the backing one. In between it calls
+`file_remove_privs`, which asks for `security.capability`. That GETXATTR proves nothing, since `getxattr(2)` sends the same. But if the mount answers that the attribute
+exists, a writer goes on to a SETATTR under the lock, and `getxattr(2)` to a second GETXATTR, which is refused as before. The mount gives that answer only while the
+file has both an `O_DSYNC` handle and a direct write that may be partial.
+
+## Handover, crashes and containers
+
+A handover passes the second device, the backing mount's root, its unanswered requests and `BackingState`. One `RequestGate` drains both connections.
+
+After a crash the helper drops the pages of written files on the backing mount, and keeps only the outer connection. The next daemon makes a new backing mount.
+Every inode that had a handle gets a new node ID anyway, so none has two backing files. Old mappings keep their cached pages.
+
+Bind mounts and containers refer to the outer mount alone. The kernel opens a backing file with the daemon's credentials and path, whatever the caller's namespaces.
+
+## One mount
+
+Before Linux 6.9, without `CAP_SYS_ADMIN` in the initial user namespace, or with `mount.passthrough = false`, there is no backing mount. The same handlers serve
+the page cache of the only inode, and writes are serialized. The mount says so once at its start.
