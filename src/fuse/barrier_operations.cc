@@ -52,6 +52,12 @@ int refresh_size(const char* path) {
   return 0;
 }
 
+int check_size(const char* path, uint64_t min_size) {
+  struct statx attributes{};
+  if (statx(AT_FDCWD, path, AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) != 0) return errno;
+  return attributes.stx_size >= min_size ? 0 : ERANGE;
+}
+
 // This changes nothing, but sends a SETATTR, whose reply the kernel always applies, under the inode lock.
 int replace_size(const char* path) {
   return chown(path, static_cast<uid_t>(-1), static_cast<gid_t>(-1)) == 0 ? 0 : errno;
@@ -169,6 +175,8 @@ void run_barrier_operation(const BarrierRequest& request, void (&send_reply)(con
       return send_reply(request, resolve_directory(request.path));
     case BarrierOperation::kRefreshSize:
       return send_reply(request, refresh_size(request.path));
+    case BarrierOperation::kCheckSize:
+      return send_reply(request, check_size(request.path, request.command.min_size));
     case BarrierOperation::kReplaceSize:
       return send_reply(request, replace_size(request.path));
     case BarrierOperation::kRefreshSizeAfterWrite:

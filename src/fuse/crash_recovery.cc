@@ -88,7 +88,9 @@ Result<std::unique_ptr<KernelSession>> resume_crashed_mount(Server& server, cons
     return make_error(ErrorCode::kTooLarge, "the connection has no node IDs left");
   }
 
-  auto session = TRY(KernelSession::adopt(server, std::move(connection), kept.device, mountpoint));
+  auto session = TRY(KernelSession::adopt(server, std::move(connection), kept.device, std::nullopt,
+                                          AdoptionKind::kAfterCrash, mountpoint));
+  for (const int32_t backing_id : contents.backing_ids) unregister_backing_file(kept.device.descriptor(), backing_id);
   server.handles.inherit_handles(server.connection.process_number, {});
   server.filesystem.get_committer().get_discards().resolve_crashed_mappings(contents.clean_node_ids);
   for (const vfs::LockOwnerId owner_id : contents.unlocked_owner_ids)
@@ -121,15 +123,6 @@ void record_node(Server& server, const vfs::InodeDescription& description) {
     server.recovery_table.add_directory(description.id, description.attributes.st_ino);
   } else {
     server.recovery_table.add_file(description.id, description.attributes.st_ino);
-  }
-}
-
-void record_inherited_files(Server& server) {
-  vfs::InodeTable& inodes = server.filesystem.get_inodes();
-  for (const vfs::KernelInodePointer& node : inodes.list_nodes()) {
-    const vfs::InodeState state = inodes.get_state(*node);
-    if (state.lookup_count == 0 || S_ISDIR(state.inode.mode)) continue;
-    record_node(server, {.id = node->get_current_id(), .attributes = {.st_ino = state.inode.id}});
   }
 }
 

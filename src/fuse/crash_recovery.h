@@ -14,9 +14,6 @@ Result<std::unique_ptr<KernelSession>> resume_crashed_mount(Server& server, cons
 // Must precede each reply that can make `description` part of a path.
 void record_node(Server& server, const vfs::InodeDescription& description);
 
-// For a handover from release 0.3.0, whose recovery table has no files.
-void record_inherited_files(Server& server);
-
 // Must follow a call that may have removed `node`, which may be null. The kernel never reads a removed directory again.
 void record_removal(Server& server, const vfs::KernelInodePointer& node);
 

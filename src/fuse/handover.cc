@@ -32,13 +32,15 @@ constexpr Duration kDrainPollInterval{1};
 constexpr Duration kMinRoundTime{500};
 constexpr Duration kMaxRoundTime{5000};
 
-// The descriptors that accompany the state.
-enum TransferredFile : size_t { kDevice, kKernelState, kFilesystemState, kRecoveryTable, kTransferredFileCount };
+// The descriptors that accompany the state. The last two are present only with a backing mount.
+enum TransferredFile : size_t { kDevice, kKernelState, kFilesystemState, kRecoveryTable, kBackingDevice, kBackingRoot };
 
 struct KernelState {
   ConnectionState connection;
   std::vector<std::string> unanswered_requests;
   SteadyClock::time_point freeze_time;
+  BackingState backing;
+  std::vector<std::string> unanswered_backing_requests;
 };
 
 std::filesystem::path get_socket_path(const std::filesystem::path& data_directory) {
@@ -79,7 +81,7 @@ Result<LocalMessage> request_state(const File& socket, const std::stop_token& st
   TRY(send_local_message(socket, kTransferRequest));
   // The old process has the timeout.
   LocalMessage reply = TRY(receive_local_message(socket, {.deadline = Deadline::max(), .stop_token = stop_token}));
-  if (reply.text == kStateVersion && reply.files.size() == kTransferredFileCount) return reply;
+  if (reply.text == kStateVersion && reply.files.size() > kRecoveryTable) return reply;
   return make_error(ErrorCode::kUnavailable, "{}", reply.text);
 }
 
@@ -87,15 +89,22 @@ Result<std::unique_ptr<KernelSession>> load_mount(Server& server, vfs::StateTran
                                                   const std::vector<File>& files, KernelState kernel_state,
                                                   const std::filesystem::path& mountpoint) {
   TRY(check_same_identity(kernel_state.connection.identity, server.connection.identity));
-  auto session = TRY(KernelSession::adopt(server, std::move(kernel_state.connection), files[kDevice], mountpoint));
+  std::optional<InheritedBackingMount> backing;
+  if (files.size() > kBackingRoot)
+    backing.emplace(files[kBackingDevice], files[kBackingRoot], std::move(kernel_state.backing));
+  auto session = TRY(KernelSession::adopt(server, std::move(kernel_state.connection), files[kDevice],
+                                          std::move(backing), AdoptionKind::kHandover, mountpoint));
   const std::string state = TRY(read_memory_file(files[kFilesystemState]));
   server.handles.inherit_handles(server.connection.process_number,
                                  TRY(transfer.load_state(state, {make_deadline(kRegistrationCheckTimeout)})));
   const RecoveryTable::Contents recovery = TRY(RecoveryTable::read_contents(files[kRecoveryTable]));
   for (const auto& [node_id, inode_id] : recovery.directories) server.recovery_table.add_directory(node_id, inode_id);
   for (const auto& [node_id, inode_id] : recovery.files) server.recovery_table.add_file(node_id, inode_id);
-  if (recovery.files.empty()) record_inherited_files(server);
+  for (const int32_t backing_id : recovery.backing_ids) server.recovery_table.add_backing_id(backing_id);
   server.workers.add_inherited_requests(std::move(kernel_state.unanswered_requests));
+  if (BackingMount* const mount = session->get_backing_mount()) {
+    mount->get_workers().add_inherited_requests(std::move(kernel_state.unanswered_backing_requests));
+  }
   return session;
 }
 
@@ -200,15 +209,24 @@ Status HandoverServer::hand_over(const File& client, const std::stop_token& stop
   const auto start_time = SteadyClock::now();
   TRY(drain_mount(client, stop_token));
   const auto freeze_time = SteadyClock::now();
-  std::vector<std::string> requests = TRY(server_.gate.freeze());
-  const File kernel_state =
-      TRY(write_memory_file(TRY(save_state(KernelState{server_.connection, std::move(requests), freeze_time}))));
+  server_.gate.freeze();
+  KernelState kernel{server_.connection, TRY(server_.gate.list_unanswered_requests(server_.workers)), freeze_time};
+  BackingMount* const backing = session_.get_backing_mount();
+  if (backing != nullptr) {
+    kernel.backing = server_.notifier.get_backing_files()->get_state();
+    kernel.unanswered_backing_requests = TRY(server_.gate.list_unanswered_requests(backing->get_workers()));
+  }
+  const File kernel_state = TRY(write_memory_file(TRY(save_state(std::move(kernel)))));
   const std::string state =
       TRY(transfer_.save_state(server_.handles.list_handles(), {make_deadline(kRegistrationCheckTimeout)}));
   const File filesystem_state = TRY(write_memory_file(state));
-  TRY(send_local_message(client, kStateVersion,
-                         {session_.get_descriptor(), kernel_state.descriptor(), filesystem_state.descriptor(),
-                          server_.recovery_table.get_file().descriptor()}));
+  std::vector<int> descriptors{session_.get_descriptor(), kernel_state.descriptor(), filesystem_state.descriptor(),
+                               server_.recovery_table.get_file().descriptor()};
+  if (backing != nullptr) {
+    descriptors.push_back(backing->get_channel().get_descriptor());
+    descriptors.push_back(server_.notifier.get_backing_files()->get_root().descriptor());
+  }
+  TRY(send_local_message(client, kStateVersion, descriptors));
 
   const Duration load_timeout = kMessageTimeout + Duration(state.size() / kMinLoadedBytesPerMillisecond);
   const LocalMessage reply =

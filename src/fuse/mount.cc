@@ -190,7 +190,7 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   const MountIdentity identity{get_device(options.mountpoint).value_or(0), root.id, options.read_only,
                                options.allow_other, read_namespaces()};
   const auto request_headers = TRY(RequestHeaderTable::create());
-  Server server{filesystem, barrier,          notifier,          options.parallel_writes, can_allow_mappings(options),
+  Server server{filesystem, barrier,          notifier,          options.passthrough, can_allow_mappings(options),
                 {identity}, *request_headers, options.io_timeout};
   // From here on, the mount can do without every further thread.
   TRY(check_threads_started());

@@ -25,8 +25,14 @@ struct StateCodec<vfs::PageCacheGuard> {
     TRANSFER_MEMBER(stale_);
     TRANSFER_MEMBER(older_stale_);
     TRANSFER_MEMBER(deferred_);
-    // Not carried: padding_, which only a running write sets.
+    // Not carried: extension_, which only a running write sets.
   }
+};
+
+// Not carried: is_closed_ and waiter_, which only a running msync() sets.
+template <>
+struct StateCodec<vfs::WriteGate> {
+  static void transfer(StateArchive& archive, vfs::WriteGate& self) WHILE_IDLE { TRANSFER_MEMBER(writer_id_); }
 };
 
 template <>
@@ -72,6 +78,7 @@ struct StateCodec<vfs::KernelInode> {
   static void transfer(StateArchive& archive, KernelInode& self) {
     TRANSFER_MEMBER(page_cache_);
     TRANSFER_MEMBER(page_faults_);
+    TRANSFER_MEMBER(write_gate_);
     TRANSFER_MEMBER(handles_);
     TRANSFER_MEMBER(last_holder_id_);
     TRANSFER_MEMBER(is_locked_);
@@ -84,8 +91,8 @@ struct StateCodec<vfs::KernelInode> {
     TRANSFER_MEMBER(is_size_change_pending_);
     TRANSFER_MEMBER(was_size_withheld_);
     TRANSFER_MEMBER(has_current_kernel_permissions_);
-    // Not carried: size_before_extension_, which only a running write sets, and tail_readers_, whose threads each
-    // announce their next read.
+    // Not carried: size_before_extension_ and size_mutex_, which only a running call uses, and tail_readers_, whose
+    // threads each announce their next read.
   }
 
   static void transfer_with_state(StateArchive& archive, vfs::KernelInodePointer& node) {
