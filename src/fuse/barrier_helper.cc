@@ -114,8 +114,8 @@ int run_barrier_helper() {
   std::vector<File>& files = connection->files;
   const dev_t device_number = std::stoull(connection->text);
   const dev_t backing_device_number = std::stoull(connection->text.substr(connection->text.find(' ')));
+  const int backing_root = backing_device_number != 0 ? files.at(kBackingMountRoot).descriptor() : -1;
   if (backing_device_number != 0) {
-    if (fchdir(files.at(kBackingMountRoot).descriptor()) != 0) return 1;
     backing_abort_descriptor = open_abort_file(backing_device_number);
     raise_kernel_read_ahead(backing_device_number);
   }
@@ -138,8 +138,8 @@ int run_barrier_helper() {
   BarrierRequest request{};
   while (wait_for_request(death_notifications)) {
     if (!receive_request(request)) abort_connection_and_exit();  // The daemon stops in order.
-    (request.command.holds_inode_lock ? lock_holder_pool : pool).submit([request] {
-      run_barrier_operation(request, send_reply);
+    (request.command.holds_inode_lock ? lock_holder_pool : pool).submit([request, backing_root] {
+      run_barrier_operation(request, backing_root, send_reply);
     });
   }
   keep_connection_and_exit(std::move(files), std::move(keeper_device), device_number, invalidation_thread);

@@ -23,6 +23,7 @@ from support.file_model import (
     assert_same_bytes,
     generate_bytes,
     repeat_in_background,
+    requires_backing_mount,
 )
 
 PAGE_SIZE = mmap.PAGESIZE

@@ -26,7 +26,9 @@ def create_edited_file(testbed, size=2 * MIB):
 
 
 @pytest.mark.parametrize("mapping_flags", [mmap.MAP_PRIVATE, mmap.MAP_SHARED], ids=["private", "shared"])
-@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDONLY | os.O_DIRECT, os.O_RDWR], ids=["cached", "direct", "O_RDWR"])
+@pytest.mark.parametrize(
+    "flags", [os.O_RDONLY, os.O_RDONLY | os.O_DIRECT, os.O_RDWR], ids=["cached", "direct", "O_RDWR"]
+)
 def test_writes_stay_parallel_beside_a_reader_and_a_mapping(testbed, flags, mapping_flags):
     """With staging full, each write that the kernel lets through waits for its reply, and not for the inode lock."""
     expected = create_edited_file(testbed, 13 * MIB)
