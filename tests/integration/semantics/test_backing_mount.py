@@ -109,6 +109,7 @@ def test_synchronous_write_that_overtakes_the_barrier_of_an_msync_does_not_deadl
     testbed.assert_head(file.expected)
 
 
+@pytest.mark.skipif("SPARSEFS_TEST_GUEST" not in os.environ, reason="a failure leaves processes that cannot be killed")
 @pytest.mark.parametrize("attempt", range(3))
 def test_kill_of_a_mount_that_invalidates_dirty_pages_releases_every_caller(testbed, attempt):
     testbed.use_private_mount()
