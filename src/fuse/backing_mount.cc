@@ -64,8 +64,8 @@ Result<std::unique_ptr<BackingMount>> BackingMount::mount(Server& server) {
   const File device = TRY(File::open("/dev/fuse", O_RDWR));
   File root = TRY(mount_device(device));
   auto backing = TRY(create(server));
-  const Channel::Initialization initialization =
-      TRY(backing->channel_->answer_init_request(fcntl(device.descriptor(), F_DUPFD_CLOEXEC, 0)));
+  TRY(backing->channel_->attach_device(device));
+  const Channel::Initialization initialization = TRY(backing->channel_->answer_init_request());
   if (!is_passthrough_offered(as_byte_span(initialization.request))) {
     return make_error(ErrorCode::kUnsupported, "the kernel has no FUSE passthrough, which needs Linux 6.9");
   }

@@ -1,9 +1,6 @@
 #include "fuse/channel.h"
 
 #include <fcntl.h>
-#ifdef __SANITIZE_THREAD__
-#include <sanitizer/tsan_interface.h>
-#endif
 
 #include "fuse/crash_recovery.h"
 #include "fuse/raw_request.h"
@@ -28,19 +25,11 @@ void process_request(fuse_session* session, void* request, size_t length) {
   fuse_session_process_buf(session, &buffer);
 }
 
-thread_local std::string* captured_reply = nullptr;
-
-ssize_t write_reply(int descriptor, iovec* parts, int part_count, [[maybe_unused]] void* user_data) {
-#ifdef __SANITIZE_THREAD__
-  // The kernel orders a reply before the requests that follow from it. ThreadSanitizer infers that from I/O on a
-  // descriptor whose creation it saw, but an adopted one comes from fcntl, which it does not intercept.
-  __tsan_release(user_data);
-#endif
-  if (captured_reply == nullptr) return writev(descriptor, parts, part_count);
-  for (const iovec& part : std::span(parts, part_count)) {
-    captured_reply->append(static_cast<const char*>(part.iov_base), part.iov_len);
-  }
-  return std::ssize(*captured_reply);
+Result<std::string> read_message(const File& file, std::string_view description) {
+  std::string buffer(64 * kKiB, '\0');
+  const ssize_t length = TEMP_FAILURE_RETRY(read(file.descriptor(), buffer.data(), buffer.size()));
+  if (length < 0) return make_system_error(std::format("cannot read {}", description));
+  return buffer.substr(0, length);
 }
 
 std::string describe_features(std::string_view init_reply) {
@@ -75,20 +64,27 @@ Result<std::unique_ptr<Channel>> Channel::create(Server& server, WorkerPool& wor
   return std::unique_ptr<Channel>(new Channel(server, workers, session));
 }
 
-Result<Channel::Initialization> Channel::answer_init_request(int descriptor) {
-  std::string request(64 * kKiB, '\0');
-  const ssize_t length = TEMP_FAILURE_RETRY(read(descriptor, request.data(), request.size()));
-  if (length < 0) return make_system_error("cannot read the INIT request");
-  request.resize(length);
-  const std::string reply = process_init_request(descriptor, request);
-  if (write(descriptor, reply.data(), reply.size()) < 0) return make_system_error("cannot answer the INIT request");
+Status Channel::attach_device(const File& device) {
+  const int descriptor = fcntl(device.descriptor(), F_DUPFD_CLOEXEC, 0);  // libfuse closes it.
+  if (descriptor < 0) return make_system_error("cannot duplicate the FUSE device");
+  if (fuse_session_mount(session_, std::format("/dev/fd/{}", descriptor).c_str()) == 0) return {};
+  close(descriptor);
+  return make_error(ErrorCode::kIo, "libfuse refused descriptor {} of the FUSE device", descriptor);
+}
+
+Result<Channel::Initialization> Channel::answer_init_request() {
+  const File device(fcntl(get_descriptor(), F_DUPFD_CLOEXEC, 0));
+  if (device.descriptor() < 0) return make_system_error("cannot duplicate the FUSE device");
+  const std::string request = TRY(read_message(device, "the INIT request"));
+  const std::string reply = TRY(process_init_request(device, request));
+  if (write(device.descriptor(), reply.data(), reply.size()) < 0)
+    return make_system_error("cannot answer the INIT request");
   return Initialization{request, describe_features(reply)};
 }
 
 Status Channel::replay_init_request(const File& device, const Initialization& initialization) {
-  const int descriptor = fcntl(device.descriptor(), F_DUPFD_CLOEXEC, 0);  // libfuse closes it.
-  if (descriptor < 0) return make_system_error("cannot duplicate the FUSE device");
-  const std::string features = describe_features(process_init_request(descriptor, initialization.request));
+  TRY(attach_device(device));
+  const std::string features = describe_features(TRY(process_init_request(device, initialization.request)));
   if (features == initialization.features) return {};
   return make_error(ErrorCode::kUnsupported,
                     "the FUSE connection has {} and this release uses {}, which needs a cold restart",
@@ -104,15 +100,16 @@ void Channel::stop_serving() {
   workers_.stop_serving([this] { server_.gate.interrupt_reads(); });
 }
 
-std::string Channel::process_init_request(int descriptor, std::string init_request) {
-  // libfuse requires a read function, but only WorkerPool reads.
-  const fuse_custom_io io{.writev = write_reply, .read = [](int, void*, size_t, void*) -> ssize_t { return -1; }};
-  CHECK(fuse_session_custom_io(session_, &io, sizeof io, descriptor) == 0);
-  std::string reply;
-  captured_reply = &reply;
+// libfuse writes its reply to the session's descriptor, which is a pipe meanwhile.
+Result<std::string> Channel::process_init_request(const File& device, std::string init_request) {
+  std::array<int, 2> pipe_descriptors{};
+  if (pipe2(pipe_descriptors.data(), O_CLOEXEC | O_NONBLOCK) != 0) return make_system_error("pipe2");
+  const File pipe_output(pipe_descriptors[0]);
+  const File pipe_input(pipe_descriptors[1]);
+  if (dup3(pipe_input.descriptor(), get_descriptor(), O_CLOEXEC) < 0) return make_system_error("dup3");
   process_request(session_, init_request.data(), init_request.size());
-  captured_reply = nullptr;
-  return reply;
+  if (dup3(device.descriptor(), get_descriptor(), O_CLOEXEC) < 0) return make_system_error("dup3");
+  return read_message(pipe_output, "libfuse's reply to the INIT request");
 }
 
 ssize_t Channel::read_valid_request(MutableByteSpan buffer) {
@@ -132,12 +129,7 @@ bool Channel::serve_request(MutableByteSpan buffer) {
   // A small write must not pause the one thread that serves a write sequence.
   end_request_read(length > 0 && decode_header(buffer).opcode == FUSE_WRITE &&
                    std::cmp_less_equal(length, kMaxSmallWriteSize) && !is_write_sequence_active());
-  if (length > 0) {
-#ifdef __SANITIZE_THREAD__  // See write_reply.
-    __tsan_acquire(&server_);
-#endif
-    process_request(session_, buffer.data(), length);
-  }
+  if (length > 0) process_request(session_, buffer.data(), length);
   server_.gate.finish_request();
   end_device_request();
   if (!is_connected) {

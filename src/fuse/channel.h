@@ -22,9 +22,11 @@ class Channel {
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
 
-  // One of these must precede the rest. The first is for a new connection, and takes `descriptor`. The second sends
-  // nothing to the kernel, and fails unless this process negotiates `initialization.features` too.
-  Result<Initialization> answer_init_request(int descriptor);
+  // For a connection that libfuse has not mounted.
+  Status attach_device(const File& device);
+  // One of these must precede the rest. The first is for a new connection. The second attaches `device`, sends nothing
+  // to the kernel, and fails unless this process negotiates `initialization.features` too.
+  Result<Initialization> answer_init_request();
   Status replay_init_request(const File& device, const Initialization& initialization);
 
   void start_serving();
@@ -37,8 +39,8 @@ class Channel {
   Channel(Server& server, WorkerPool& workers, fuse_session* session)
       : server_(server), workers_(workers), session_(session) {}
 
-  // Returns libfuse's reply, which it does not send.
-  std::string process_init_request(int descriptor, std::string init_request);
+  // Returns libfuse's reply, which it does not send. `device` is a duplicate of get_descriptor().
+  Result<std::string> process_init_request(const File& device, std::string init_request);
   // Fails with EINTR if the request needs no handler.
   ssize_t read_valid_request(MutableByteSpan buffer);
   // A WorkerPool::ServeFunction.

@@ -131,7 +131,7 @@ Result<std::unique_ptr<KernelSession>> KernelSession::mount(Server& server, cons
   }
   ConnectionState& connection = server.connection;
   connection.identity.device = get_device(mountpoint).value_or(0);
-  const Channel::Initialization initialization = TRY(session->channel_->answer_init_request(session->get_descriptor()));
+  const Channel::Initialization initialization = TRY(session->channel_->answer_init_request());
   connection.init_request = initialization.request;
   connection.negotiated_features = initialization.features;
   session->try_enable_backing(std::move(backing));

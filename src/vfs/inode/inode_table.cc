@@ -5,7 +5,9 @@
 
 namespace sparsefs::vfs {
 
-InodeTable::InodeTable(const Inode& root, const Options& options, Clock& clock) : table_{options.cache_timeout, clock} {
+InodeTable::InodeTable(const Inode& root, const Options& options, Clock& clock,
+                       std::function<uint64_t()> get_format_version)
+    : table_{options.cache_timeout, clock, std::move(get_format_version)} {
   MutexLock lock(table_.mutex);
   const KernelInodePointer node = table_.index.create_node(KernelInodeKind::kInode, root);
   table_.access_state(*node).lookup_count = UINT64_MAX;
@@ -226,6 +228,12 @@ void InodeTable::supersede_closed_node(KernelInode& node, uint64_t open_count) {
   const std::shared_ptr<overlay::OpenFile>& file = table_.access_state(node).open.file;
   if (!file || file->get_state().is_dirty || node.has_active_handles()) return;
   if (node.get_handles().get_open_count() == open_count) table_.index.supersede_node(node);
+}
+
+void InodeTable::supersede_read_node(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  const std::shared_ptr<overlay::OpenFile>& file = table_.access_state(node).open.file;
+  if (file && !file->get_state().is_dirty && !node.is_locked()) table_.index.supersede_node(node);
 }
 
 void InodeTable::record_fetch(KernelInode& node, const std::optional<Inode>& inode,
