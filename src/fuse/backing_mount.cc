@@ -5,6 +5,8 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include <csignal>
+
 #include "base/thread_start.h"
 #include "fuse/raw_request.h"
 
@@ -97,6 +99,7 @@ Status BackingMount::enable_passthrough(int outer_device) {
       channel_->get_session(),
       std::make_unique<BackingFileTable>(std::move(root_), outer_device, server_.notifier.has_early_writeback_end(),
                                          server_.recovery_table, std::move(state_)));
+  std::signal(SIGXFSZ, SIG_IGN);  // RLIMIT_FSIZE also applies to the offsets of BackingCache::write_pages().
   server_.gate.add_backing_pool(workers_);
   return {};
 }

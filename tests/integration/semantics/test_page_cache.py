@@ -34,7 +34,6 @@ from support.file_model import (
 
 PAGE_SIZE = mmap.PAGESIZE
 FALLOC_FL_ZERO_RANGE = 16
-SYNC_FILE_RANGE_WRITE = 2
 SOURCE_FLAGS = {"O_RDONLY": os.O_RDONLY, "O_RDWR": os.O_RDWR, "O_DIRECT": os.O_RDONLY | os.O_DIRECT}
 
 
@@ -318,7 +317,7 @@ def test_read_and_unlock_include_stores_whose_writeback_has_begun(testbed, call_
         with testbed.stall_call("puts", other_file.write, 0, filler):
             wait_until(lambda: testbed.local.get_stats()["dirty_bytes"] == 8 * MIB, "staging to fill")
             mapping.store_random(file.expected, 0, PAGE_SIZE)
-            check_libc_result(libc.sync_file_range(file.descriptor, 0, PAGE_SIZE, SYNC_FILE_RANGE_WRITE))
+            file.start_page_writeback()
             wait_until(lambda: testbed.local.get_stats()["background_requests"] > 0, "the writeback")
             unlock = partial(fcntl.flock, file.descriptor, fcntl.LOCK_UN)
             rename = partial(os.rename, file.path, testbed.local / "target")

@@ -25,6 +25,7 @@ MS_SYNC = 4
 PROT_READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 FALLOC_FL_KEEP_SIZE = 1
 FALLOC_FL_PUNCH_HOLE = 2
+SYNC_FILE_RANGE_WRITE = 2
 KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
 MAPPING_OPEN_FLAGS = os.O_RDWR | (os.O_DSYNC if KERNEL_VERSION < (6, 6) else 0)
 HAS_BACKING_MOUNT = KERNEL_VERSION >= (6, 9) and os.geteuid() == 0 and "SPARSEFS_TEST_SINGLE_MOUNT" not in os.environ
@@ -182,6 +183,13 @@ class ModelFile:
 
     def fsync(self):
         os.fsync(self.descriptor)
+
+    def start_page_writeback(self):
+        """Commits nothing, and does not wait. sync_file_range() does not reach a backing file, but every close does."""
+        if HAS_BACKING_MOUNT:
+            BackgroundCall(os.close, os.open(self.path, os.O_RDONLY))
+        else:
+            check_libc_result(libc.sync_file_range(self.descriptor, 0, 0, SYNC_FILE_RANGE_WRITE))
 
     def close_duplicate(self):
         os.close(os.dup(self.descriptor))
