@@ -115,8 +115,10 @@ Status DataPath::write_range(FileHandle& handle, WriteRequest request, const Cal
     torn_writes_.record_request(handle, range, caller, status);
     if (handle.get_mode() == HandleMode::kPageCache && kernel_cache_.get_backing_cache() != nullptr) {
       handle.get_node()->get_write_gate().record_inode_lock();  // Passthrough holds that lock.
-      kernel_cache_.invalidate_attributes(*handle.get_node());  // The outer inode gets the size only after the FSYNC.
     }
+  }
+  if (request.path == IoPath::kWriteback || handle.get_mode() == HandleMode::kPageCache) {
+    invalidate_outer_attributes(*handle.get_node());
   }
   if (!status && failure_loses_stores) handle.get_flush_controller().record_failed_writeback();
   if (status && request.path == IoPath::kPageCache) handle.record_synchronous_write(caller.thread_id);
@@ -279,10 +281,17 @@ void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Calle
 void DataPath::record_cached_pages(FileHandle& handle) {
   KernelInode& node = *handle.get_node();
   // Whichever handle has filled a page, a mapping can then store to it without a request.
-  if (mappable_files_.is_mappable(node)) handle.get_flush_controller().record_mapping();
+  if (mappable_files_.is_mappable(node)) {
+    handle.get_flush_controller().record_mapping();
+    invalidate_outer_attributes(node);  // st_blocks counts those pages.
+  }
   if (!mappable_files_.record_cached_pages(node)) return;
   kernel_cache_.invalidate_attributes(node);  // st_blocks counts those pages.
   barrier_.start_lookup(node.get_id());       // For write_back_missed_stores() in an FSYNC.
+}
+
+void DataPath::invalidate_outer_attributes(KernelInode& node) {
+  if (kernel_cache_.get_backing_cache() != nullptr) kernel_cache_.invalidate_attributes(node);
 }
 
 Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes,
@@ -385,8 +394,9 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
       writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply)) : apply_cached_write();
   if (!writeback) record_cached_pages(handle);
   kernel_cache_.invalidate_retired_pages(node, range);
-  if (!writeback) direct_writer_.wait_for_tail_readers(node, range, previous_size, caller);
-  return status;
+  if (writeback || !status) return status;
+  direct_writer_.wait_for_tail_readers(node, range, previous_size, caller);
+  return range.end() > previous_size ? direct_writer_.raise_retired_sizes(node, range.end(), caller) : Status();
 }
 
 }  // namespace sparsefs::vfs

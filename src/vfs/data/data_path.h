@@ -78,6 +78,8 @@ class DataPath {
   Result<Buffer> read_pages(FileHandle& handle, ByteRange range, const Caller& caller);
   void record_page_read(FileHandle& handle, ByteRange range, const Caller& caller);
   void record_cached_pages(FileHandle& handle);
+  // A page read or a write invalidates the attributes of its own inode alone.
+  void invalidate_outer_attributes(KernelInode& node);
   // `bytes` are the result of a direct read at `source_offset`. The kernel has pinned the pages of the caller's buffer,
   // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.
   Status write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);

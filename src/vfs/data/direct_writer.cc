@@ -149,6 +149,16 @@ Status DirectWriter::wait_for_extension(KernelInode& node, const Caller& caller)
   return {};
 }
 
+Status DirectWriter::raise_retired_sizes(KernelInode& node, uint64_t size, const Caller& caller) {
+  BackingCache* const backing = kernel_cache_.get_backing_cache();
+  if (backing == nullptr) return {};
+  for (const CacheGeneration generation : node.get_handles().list_retired_generations()) {
+    const TimedMutex::Ownership ownership = TRY(lock_size(node, caller));
+    TRY(backing->set_size(add_generation(node.get_id(), generation), size));
+  }
+  return {};
+}
+
 // The extension cannot report the new size: the notification that raises it then waits for the page that this read has
 // locked.
 void DirectWriter::admit_page_read(KernelInode& node, ByteRange range, const Caller& caller) {

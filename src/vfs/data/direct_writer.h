@@ -32,6 +32,8 @@ class DirectWriter {
   Status apply_change(FileHandle& handle, ByteRange range, const std::function<Status()>& apply, const Caller& caller);
   // Must follow the addition of an O_RDWR handle: a running extension may rely on the absence of dirty pages.
   Status wait_for_extension(KernelInode& node, const Caller& caller);
+  // Must follow a write through the page cache that has extended the file to `size`.
+  Status raise_retired_sizes(KernelInode& node, uint64_t size, const Caller& caller);
 
   // Must precede the read of `range` for the page cache.
   void admit_page_read(KernelInode& node, ByteRange range, const Caller& caller);

@@ -17,6 +17,7 @@ from harness.cluster import wait_until
 from support.file_model import (
     FALLOC_FL_KEEP_SIZE,
     FALLOC_FL_PUNCH_HOLE,
+    HAS_BACKING_MOUNT,
     KIB,
     MAPPING_OPEN_FLAGS,
     MIB,
@@ -77,7 +78,7 @@ def test_read_into_a_mapping_survives_calls_that_drop_its_pages(testbed, source_
     testbed.assert_head(target.expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel drops pinned pages, and sends no request")
+@pytest.mark.xfail(not HAS_BACKING_MOUNT, strict=True, raises=AssertionError, reason="the kernel drops pinned pages")
 @pytest.mark.parametrize("target_flags", [MAPPING_OPEN_FLAGS, os.O_RDWR | os.O_DSYNC], ids=["default", "page cache"])
 def test_direct_read_of_another_filesystem_into_a_mapping_survives_a_resize(testbed, target_flags):
     length = 256 * KIB

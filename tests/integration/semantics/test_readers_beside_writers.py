@@ -107,7 +107,6 @@ def read_directly_with_ring_into_mapping(connection, directory):
     connection.send(ring.list_results())
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the mount cannot see the buffer of the read")
 def test_asynchronous_direct_read_into_a_mapping_survives_a_resize(testbed):
     if not call_in_process(raw_calls.has_io_uring):
         pytest.skip("the kernel refuses io_uring")
