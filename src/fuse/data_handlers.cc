@@ -31,9 +31,12 @@ Status handle_outer_read(Server& server, fuse_req_t request, fuse_ino_t node_id,
   if (server.notifier.get_backing_files() == nullptr || decode_io_path(*info) == vfs::IoPath::kDirect) {
     return handle_read(server, request, node_id, size, offset, info);
   }
-  // Only read-ahead advice fills outer pages through such a handle, and nothing would read them.
+  // Only read-ahead advice fills outer pages through such a handle, and nothing would read them. The read still
+  // fills the block cache.
   if (get_handle(info).get_mode() == vfs::HandleMode::kPageCache) {
-    get_handle(info).get_file()->announce_read(range);
+    const KernelNotifier::BackgroundRequest background_request(server.notifier);
+    TRY(server.filesystem.get_data_path().read_range(get_handle(info), range, vfs::IoPath::kOuterCache,
+                                                     get_caller(request, info)));
     return reply_errno(request, EOPNOTSUPP);
   }
   server.notifier.get_backing_files()->record_outer_pages(node_id);

@@ -78,9 +78,16 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   TRY(handle.check_usable());
   handle.mark_accessed();
   announce_read_call(handle, range, path, caller);
-  if (path == IoPath::kPageCache) return read_pages(handle, range, caller);
-  if (path == IoPath::kDirect) handle.mark_active();
   KernelInode& node = *handle.get_node();
+  std::unique_ptr<KernelInode, void (*)(KernelInode*)> page_read(
+      nullptr, [](KernelInode* read_node) { read_node->end_page_read(); });
+  if (path == IoPath::kDirect) {
+    handle.mark_active();
+  } else {
+    node.begin_page_read();
+    page_read.reset(&node);
+  }
+  if (path == IoPath::kPageCache) return read_pages(handle, range, caller);
   TRY(direct_writer_.write_back_backing_pages(node, range));
   const auto read_file = [&] {
     return validate_read_result(handle, handle.get_file()->read(range, caller.stop_token));
@@ -248,14 +255,12 @@ Result<WriteGate::Closure> DataPath::exclude_direct_writes(KernelInode& node, co
 
 Result<Buffer> DataPath::read_pages(FileHandle& handle, ByteRange range, const Caller& caller) {
   KernelInode& node = *handle.get_node();
-  node.begin_page_read();
   record_page_read(handle, range, caller);
   const std::optional<Buffer> marker = prefiller_.record_page_read(handle, range, caller.thread_id);
   Result<Buffer> bytes = marker ? *marker : handle.get_file()->read(range, caller.stop_token);
   if (bytes && !handle.has_retired_generation()) {
     bytes = bytes->slice(0, std::min<uint64_t>(bytes->size(), node.get_page_cache().limit_page_read(range)));
   }
-  node.end_page_read();
   return validate_read_result(handle, std::move(bytes));
 }
 

@@ -200,6 +200,27 @@ class ModelFile:
             os.close(descriptor)
 
 
+def drop_cached_pages(descriptor, offset=0, length=0):
+    """As POSIX_FADV_DONTNEED, which does not reach a backing file. MADV_PAGEOUT drops only pages that are mapped."""
+    os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_DONTNEED)
+    if not HAS_BACKING_MOUNT:
+        return
+    pageout, populate_read = 21, 22
+    start = offset - offset % mmap.PAGESIZE
+    length = offset + length - start if length else os.fstat(descriptor).st_size - start
+    with Mapping(descriptor, length, mmap.MAP_PRIVATE, mmap.PROT_READ, start) as mapping:
+
+        def advise(part_offset, part_length, advice):
+            return libc.madvise(ctypes.c_void_p(mapping.address + part_offset), ctypes.c_size_t(part_length), advice)
+
+        residency = ctypes.create_string_buffer(-(-length // mmap.PAGESIZE))
+        check_libc_result(advise(0, length, mmap.MADV_RANDOM))
+        check_libc_result(libc.mincore(ctypes.c_void_p(mapping.address), ctypes.c_size_t(length), residency))
+        for run in re.finditer(b"\1+", residency.raw):
+            advise(run.start() * mmap.PAGESIZE, len(run[0]) * mmap.PAGESIZE, populate_read)
+        check_libc_result(advise(0, length, pageout))
+
+
 class Mapping:
     """Unlike mmap.mmap, keeps no descriptor open, and releases the GIL during page faults and msync.
 
