@@ -14,8 +14,7 @@ vfs::IoPath decode_io_path(const fuse_file_info& info) {
 Status reply_with_range(Server& server, fuse_req_t request, ByteRange range, vfs::IoPath path, fuse_file_info* info) {
   std::optional<KernelNotifier::BackgroundRequest> background_request;
   if (path != vfs::IoPath::kDirect) background_request.emplace(server.notifier);
-  const Buffer bytes =
-      TRY(server.filesystem.get_data_path().read_range(get_handle(info), range, path, get_caller(request, info)));
+  const Buffer bytes = TRY(server.filesystem.read_range(get_handle(info), range, path, get_caller(request, info)));
   fuse_reply_buf(request, reinterpret_cast<const char*>(bytes.data()), bytes.size());
   return {};
 }

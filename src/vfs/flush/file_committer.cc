@@ -17,8 +17,8 @@ Status make_unknown_closer_error(const Caller& caller) {
 FileCommitter::FileCommitter(const Environment& environment, InodeTable& inodes)
     : processes_(environment.services.processes), shared_{environment, inodes} {}
 
-Status FileCommitter::settle_failed_changes(KernelInode& node, std::optional<ThreadId> opener_id,
-                                            const CallContext& context) {
+Status FileCommitter::discard_failed_changes(KernelInode& node, std::optional<ThreadId> opener_id,
+                                             const CallContext& context) {
   const auto controller = find_controller(node);
   return controller ? controller->discard_failed_changes(opener_id, context) : Status{};
 }
@@ -35,16 +35,16 @@ Status FileCommitter::detect_unsynced_close(KernelInode& node, FirstSaveAction a
 
 // The last RELEASE may be on its way. The timeout is short, because a flush that delays the discard may need the
 // caller's inode lock.
-Status FileCommitter::settle_published_file(KernelInode& node, FirstSaveAction action, const Caller& caller) {
+Status FileCommitter::prepare_publication(KernelInode& node, FirstSaveAction action, const Caller& caller) {
   const Environment& environment = shared_.environment;
   if (const auto controller = find_controller(node)) controller->remove_key_of_refused_change(caller);
   TRY(check_abandoned_changes(node, caller));
   TRY(detect_unsynced_close(node, action));
   const CallContext context = environment.contexts.make_caller_context(caller.stop_token);
-  return settle_failed_changes(node, std::nullopt, context.with_timeout(environment.options.resolution_timeout));
+  return discard_failed_changes(node, std::nullopt, context.with_timeout(environment.options.resolution_timeout));
 }
 
-void FileCommitter::settle_unsynced_close(KernelInode& node) {
+void FileCommitter::wait_for_unsynced_discard(KernelInode& node) {
   if (const auto controller = find_controller(node)) controller->wait_for_unsynced_discard();
 }
 
@@ -68,8 +68,14 @@ bool FileCommitter::has_written(FileHandle& handle) {
 }
 
 Status FileCommitter::wait_until_draft_is_saved(InodeId inode_id, const CallContext& context) {
-  shared_.drafts.wait_until_saved(inode_id, context);
-  return metadata::check_context(context, "waiting for a draft");
+  return shared_.drafts.wait_until_saved(inode_id, context);
+}
+
+bool FileCommitter::is_publishing_first_save(KernelInode& node) {
+  const auto controller = find_controller(node);
+  return controller && controller->get_executor().query_observed_state([](const FlushState& state) {
+    return state.file.is_publication_due && state.writers.handles.empty() && state.close.is_flushing();
+  });
 }
 
 void FileCommitter::record_truncation_to_zero(KernelInode& node, const Caller& caller) {
@@ -261,7 +267,7 @@ Status FileCommitter::run_close(FileHandle& handle, const Caller& caller, Closer
     const bool leaves_writes =
         needs_fsync && may_own_changes &&
         (facts.role == ProcessRole::kWriter || (facts.role == ProcessRole::kOpener && facts.handle_may_have_stores));
-    Status announcement = leaves_writes ? controller.announce_unsynced_close(caller, closer.phase) : Status();
+    Status announcement = leaves_writes ? controller.save_unsynced_close(handle, closer, caller) : Status();
     TRY(controller.close_without_flush(handle, closer, action));
     if (closer_status.is_death_assumed() && action == CloseAction::kRecordDeath)
       return make_unknown_closer_error(caller);

@@ -26,7 +26,7 @@ from support.file_model import (
     run_concurrently,
 )
 from support.interceptors import use_intercepted_mount
-from support.jobs import WRITE_DELTA, Job, apply_delta, assert_unpublished, sync_path
+from support.jobs import WRITE_DELTA, Job, apply_delta, assert_unpublished, sync_path, write_unpublished_file
 from support.maintenance_support import collect_garbage
 
 DEFAULT_POLICY = {
@@ -161,14 +161,18 @@ def test_sync_unlock_and_rename_publish_with_commit_fsync(testbed, call):
     assert (testbed.remote / "model").read_bytes() == apply_delta(base)
 
 
-def test_killed_save_of_a_new_name_stays_empty_with_commit_fsync(testbed):
+def test_killed_save_of_a_new_name_is_unreadable_with_commit_fsync(testbed):
     set_policy(testbed, "commit=fsync")
     Job(testbed).run_statements("file = open(path, 'wb', 0); file.write(b'half')").kill_process()
     with expect_errno(errno.EIO):
         (testbed.local / "model").rename(testbed.local / "final")
     with expect_errno(errno.EIO):  # As the copy by which shutil.move answers that error.
         (testbed.local / "model").read_bytes()
-    assert_unpublished(testbed, b"", b"half")
+    for host in (testbed.local, testbed.cold):
+        with expect_errno(errno.EIO):
+            (host / "model").read_bytes()
+    wait_until(lambda: list(testbed.read_history()) == [b"half"], "the draft")
+    assert not testbed.get_log()[0]["was_head"]
 
 
 def test_next_save_never_joins_an_unsynced_close(testbed):
@@ -206,8 +210,8 @@ def test_rename_or_sync_after_close_publishes_only_a_new_file(testbed):
 
 def test_sync_after_close_never_publishes_over_a_later_commit(testbed):
     set_policy(testbed, "commit=fsync")
-    (testbed.local / "model").write_bytes(b"half")
-    testbed.assert_head(b"")
+    write_unpublished_file(testbed.local / "model", b"half")
+    wait_until(lambda: (testbed.local / "model").stat().st_size == 0, "the discard")
     write_synced_file(testbed.remote / "model", b"complete")
     with expect_errno(errno.EIO):
         sync_path(testbed.local / "model")
@@ -299,9 +303,11 @@ def test_kill_does_not_cancel_the_periodic_commit_of_a_living_mapper(testbed):
     wait_until(lambda: (testbed.remote / "model").read_bytes() == b"Mase", "the periodic commit")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a race: no close reports the death during the periodic commit")
 @requires_shared_mappings
-def test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replace_a_later_change(testbed):
+@pytest.mark.parametrize("delay_seconds", [0, 4])
+def test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replace_a_later_change(
+    testbed, delay_seconds
+):
     set_policy(testbed, "commit=always")
     write_synced_file(testbed.remote / "model", b"base")
     job = Job(testbed).run_statements(
@@ -310,10 +316,27 @@ def test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replac
     with testbed.stall_store("puts") as wait_for_stall:
         job.run_statements("mapping[:1] = b'K'")
         wait_for_stall()
+        time.sleep(delay_seconds)  # A periodic commit begins within 3 s.
         job.kill_process()
         os.truncate(testbed.remote / "model", 0)
     wait_until(lambda: len(testbed.get_log()) > 2, "the revision of the killed job")
     testbed.assert_head(b"")
+
+
+@pytest.mark.parametrize("has_remote_change", [False, True])
+def test_kill_during_a_periodic_commit_fails_an_idle_writer_only_if_its_writes_are_lost(testbed, has_remote_change):
+    set_policy(testbed, "commit=always")
+    write_synced_file(testbed.remote / "model", b"base")
+    idle_writer = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
+    with testbed.stall_store("puts"):
+        job = Job(testbed).run_statements("file = open(path, 'r+b', 0); file.write(b'K' * 100000)")
+        time.sleep(4)  # A periodic commit begins within 3 s.
+        job.kill_process()
+        if has_remote_change:
+            os.truncate(testbed.remote / "model", 0)
+    wait_until(lambda: len(testbed.get_log()) > 1 + has_remote_change, "the revision of the killed job")
+    idle_writer.run_statements("os.write(fd, b'I'); os.fsync(fd)", errno.EIO if has_remote_change else None)
+    testbed.assert_head(b"" if has_remote_change else b"I" + b"K" * 99999)
 
 
 def test_open_log_and_mapping_are_committed_with_commit_always(testbed):
