@@ -23,8 +23,6 @@ from support.file_model import (
 )
 from support.jobs import Job
 
-pytestmark = requires_shared_mappings
-
 BLOCK_SIZE = 4 * MIB
 WRITER_COUNT = 3
 
@@ -38,6 +36,7 @@ def try_lock(path):
     return True
 
 
+@requires_shared_mappings
 def test_flock_lasts_until_its_mapping_ends(testbed):
     file, _ = testbed.open_base_file(size=MIB)
     fcntl.flock(file.descriptor, fcntl.LOCK_EX)
@@ -109,6 +108,7 @@ def test_synchronous_write_that_overtakes_the_barrier_of_an_msync_does_not_deadl
     testbed.assert_head(file.expected)
 
 
+@requires_shared_mappings
 @pytest.mark.skipif("SPARSEFS_TEST_GUEST" not in os.environ, reason="a failure leaves processes that cannot be killed")
 @pytest.mark.parametrize("attempt", range(3))
 def test_kill_of_a_mount_that_invalidates_dirty_pages_releases_every_caller(testbed, attempt):

@@ -146,7 +146,9 @@ def preempt_follower(connection):
         pytest.param(
             OWN_PID_NAMESPACE,
             id="hidden",
-            marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: no wait for a hidden reader"),
+            marks=pytest.mark.xfail(
+                not HAS_BACKING_MOUNT, strict=False, raises=AssertionError, reason="a race: no wait for a hidden reader"
+            ),
         ),
     ],
 )
