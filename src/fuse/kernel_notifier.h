@@ -52,7 +52,7 @@ class KernelNotifier final : public vfs::KernelCache {
   // Frees the backing inode and the pages of a node that no longer exists.
   void evict_backing_file(vfs::KernelInodeId id) {
     const std::string name = std::to_string(id);
-    if (backing_files_) fuse_lowlevel_notify_inval_entry(backing_session_, FUSE_ROOT_ID, name.c_str(), name.size());
+    fuse_lowlevel_notify_inval_entry(backing_session_, FUSE_ROOT_ID, name.c_str(), name.size());
   }
   // See BackingFileTable::record_outer_pages().
   void invalidate_outer_pages(vfs::KernelInodeId id, ByteRange range) {

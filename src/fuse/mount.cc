@@ -190,8 +190,14 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   const MountIdentity identity{get_device(options.mountpoint).value_or(0), root.id, options.read_only,
                                options.allow_other, read_namespaces()};
   const auto request_headers = TRY(RequestHeaderTable::create());
-  Server server{filesystem, barrier,          notifier,          options.passthrough, can_allow_mappings(options),
-                {identity}, *request_headers, options.io_timeout};
+  Server server{filesystem,
+                barrier,
+                notifier,
+                options.passthrough && !options.read_only,
+                can_allow_mappings(options),
+                {identity},
+                *request_headers,
+                options.io_timeout};
   // From here on, the mount can do without every further thread.
   TRY(check_threads_started());
   TRY(barrier.start());

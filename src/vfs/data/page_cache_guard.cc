@@ -17,6 +17,7 @@ void add_bounded(RangeSet& ranges, ByteRange range) {
 std::optional<uint64_t> PageCacheGuard::record_page_read(ByteRange range) {
   MutexLock lock(mutex_);
   if (overlaps_extended_page(range)) {
+    mark_cached(range);  // The next extension must wait for this read, even if it is delayed.
     if (extension_->is_sealed) return extension_->size;
     extension_->may_have_last_page = true;
   }
