@@ -395,8 +395,7 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
     const RunningChange change = TRY(handle.get_flush_controller().begin_application(handle, caller));
     return node.get_page_cache().apply_cached_write(range, std::ref(apply));
   };
-  const Status status =
-      writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply)) : apply_cached_write();
+  Status status = writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply)) : apply_cached_write();
   if (!writeback) record_cached_pages(handle);
   kernel_cache_.invalidate_retired_pages(node, range);
   if (writeback || !status) return status;

@@ -139,4 +139,6 @@ def test_mount_reports_its_write_setting_once(testbed, config, message):
     testbed.use_private_mount(config)
     (testbed.local / "model").write_bytes(b"contents")
     testbed.assert_head(b"contents")
-    assert testbed.cluster.read_node_log(testbed.local.name).count(message) == 1
+    # Earlier mounts with this name have written to the same log.
+    *_, start_log, later_log = testbed.cluster.read_node_log(testbed.local.name).split("mount is ready")
+    assert (start_log.count(message), later_log.count(message)) == (1, 0)
