@@ -57,6 +57,7 @@ def test_msync_commits_only_whole_writes(testbed, competitor):
     file = testbed.open_file(testbed.local / "model", os.O_RDWR | os.O_CREAT)
     file.truncate(size)
     synchronous_file = testbed.open_file(file.path, os.O_WRONLY | os.O_DSYNC)
+    cold_path = testbed.cold / "model"  # Starts that mount before the load.
     values = itertools.count()
 
     def write_block(index):
@@ -73,7 +74,7 @@ def test_msync_commits_only_whole_writes(testbed, competitor):
         for marker in range(1, 7):
             mapping.store(0, bytes([marker]))
             BackgroundCall(mapping.msync).result()
-            head = (testbed.cold / "model").read_bytes()
+            head = cold_path.read_bytes()
             assert head[0] == marker
             for offset in range(BLOCK_SIZE, size, BLOCK_SIZE):
                 assert head.count(head[offset], offset, offset + BLOCK_SIZE) == BLOCK_SIZE
