@@ -18,6 +18,7 @@ constexpr uint64_t kMetaClientPort = 0;
 constexpr uint64_t kMetaPeerPort = 1;
 constexpr uint64_t kMetaMetricsPort = 2;
 constexpr uint64_t kMaintenanceMetricsPort = 3;
+constexpr uint64_t kLogServicePort = 4;
 constexpr uint64_t kFirstStorePort = 100;
 constexpr uint64_t kFirstMountPort = 300;
 constexpr uint64_t kPortCount = 500;
@@ -103,9 +104,11 @@ PlannedProcess plan_node(const DeployOptions& options, Role role, const HostEntr
   uint64_t metrics_port = port + 1;
   if (role == Role::kMeta) {
     metrics_port = kMetaMetricsPort;
-    node.settings = {"meta_node.name=" + unique_name, "meta_node.data_directory=" + data_directory,
+    node.settings = {"meta_node.name=" + unique_name,
+                     "meta_node.data_directory=" + data_directory,
                      "meta_node.client_address=" + format_address(options, entry.host, kMetaClientPort),
                      "meta_node.peer_address=" + format_address(options, entry.host, kMetaPeerPort),
+                     std::format("meta_node.log_port={}", options.base_port + kLogServicePort),
                      "meta_node.listen_host=" + listen_host};
   } else if (role == Role::kStore) {
     node.settings = {"store_node.name=" + unique_name, "store_node.data_directory=" + data_directory,
@@ -200,11 +203,10 @@ Result<DeploymentPlan> plan_deployment(ConfigReader& reader, std::optional<store
   }
   std::string connect_timeout = "5m";  // The machines start in any order.
   reader.read_string("meta.connect_timeout", connect_timeout);
-  std::string store_node_count = std::to_string(options.hosts_by_role.at(Role::kStore).size());
-  reader.read_string("mount.expected_store_node_count", store_node_count);
   reader.erase_section("deploy");
 
   DeploymentPlan plan;
+  plan.store_node_count = options.hosts_by_role.at(Role::kStore).size();
   plan.shared_config = TRY(local_cluster::merge_config(reader.format_toml(), local_cluster::kClusterConfigName,
                                                        plan_shared_settings(options, reader, current_code)));
   if (!options.allows_machine_dependence) {
@@ -215,7 +217,6 @@ Result<DeploymentPlan> plan_deployment(ConfigReader& reader, std::optional<store
     for (const HostEntry& entry : entries) {
       PlannedProcess& node = plan.nodes_by_host[entry.host].emplace_back(plan_node(options, role, entry));
       node.settings.push_back("meta.connect_timeout=" + connect_timeout);
-      if (role == Role::kMount) node.settings.push_back("mount.expected_store_node_count=" + store_node_count);
     }
   }
   return plan;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "etcd/key_value_store.h"
+#include "etcd/log_record.h"
 #include "net/http_client.h"
 
 namespace sparsefs::etcd {
@@ -18,6 +19,11 @@ struct EtcdOptions {
   static EtcdOptions parse(ConfigReader& reader);
 };
 
+// Returns once the metadata log has a record. Fails with kNoSpace if the chunk store is too full for that.
+using LogConfirmer = std::function<Status(const LogPosition&, const CallContext&)>;
+
+using RollbackCheck = std::function<Status(Sequence, const CallContext&)>;
+
 // A linearizable client of etcd's gRPC API that fails over between members. Thread-safe.
 class EtcdClient final : public KeyValueStore {
  public:
@@ -26,6 +32,7 @@ class EtcdClient final : public KeyValueStore {
 
   Result<TransactionResult> execute(const Transaction& transaction, const CallContext& context) override;
   Status check_sequence(Sequence sequence, const CallContext& context) override;
+  Status check_no_rollback(Sequence sequence, const CallContext& context) override;
   uint64_t get_format_version() override;
 
   // While `availability` is an error, nothing is sent: a call waits as if etcd were down, and then fails with
@@ -33,12 +40,20 @@ class EtcdClient final : public KeyValueStore {
   void set_availability(Status availability);
   // Also applies to the retries of running calls.
   void set_endpoints(std::vector<std::string> endpoints);
+  // Call it while no transaction runs. A client without a confirmer writes records, but waits for none.
+  void set_log_confirmer(LogConfirmer confirmer);
+  // Supplies check_no_rollback(). Call it before that.
+  void set_rollback_check(RollbackCheck check) { rollback_check_ = std::move(check); }
 
  private:
   Sequence get_sequence_offset() override;
+  Result<TransactionResult> send_transaction(const Transaction& transaction, const CallContext& context);
+  Status confirm_record(const TransactionResult& result, const CallContext& context);
+  Status limit_log_backlog(const CallContext& context);
 
   struct State;
   std::unique_ptr<State> state_;
+  RollbackCheck rollback_check_;
 };
 
 }  // namespace sparsefs::etcd

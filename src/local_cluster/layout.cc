@@ -174,6 +174,7 @@ Status prepare_local_cluster(const std::filesystem::path& directory, const Clust
   if (is_new) {
     TRY(ensure_certificate_authority(directory / "ca"));
     TRY(issue_host_certificate(directory / "ca", {state.host}, directory / "tls"));
+    TRY(write_file(directory / kFormatRequestName, std::to_string(store_count)));
   }
   if (!settings.empty()) TRY(write_file(config_path, config_text));
   return save_cluster_state(directory, state);

@@ -14,6 +14,8 @@ constexpr uint64_t kMaintenanceRequestSize = 8 * kMiB;
 constexpr size_t kMaintenanceConcurrency = 6;
 constexpr size_t kVerifyConcurrency = 2;
 constexpr uint64_t kMaxUnadmittedBodySize = 8 * kKiB;
+constexpr uint64_t kLogSpaceDivisor = 32;
+constexpr uint64_t kMaxLogSpace = kGiB;
 constexpr uint64_t kNearlyFullDivisor = 10;  // A node is nearly full with less than capacity / divisor available.
 constexpr size_t kMaxMaintenanceQueueLength = 16;
 constexpr size_t kThreadsPerQueue = 32;
@@ -71,6 +73,7 @@ StoreService::StoreService(StoreNodeOptions options, FragmentDisk& disk, const S
       placement_(placement),
       continuity_token_(generate_continuity_token()),
       operations_(options_.name, disk, http, etcd, placement),
+      acceptor_(options_.name, options_.data_directory, disk.health(), http, placement),
       bulk_queue_("store-bulk",
                   {.memory_bytes = options_.request_memory, .queue_length = kMaxQueueLength, .is_adaptive = true},
                   kThreadsPerQueue),
@@ -89,6 +92,7 @@ StoreService::~StoreService() {
   for (RequestQueue* queue : {&bulk_queue_, &small_queue_, &index_queue_, &maintenance_queue_, &verify_queue_})
     queue->admission->close();
   faults_.stop();
+  acceptor_.stop();
   disk_.wait_for_writes();
 }
 
@@ -122,7 +126,11 @@ void StoreService::refresh_state() {
 store::NodeStatus StoreService::get_status() const {
   // The version is read first: a drain is over only if the count is from after puts were refused.
   const uint64_t version = applied_version_;
-  const DiskUsage usage = disk_.get_usage();
+  DiskUsage usage = disk_.get_usage();
+  // Hosts never see this part of the disk, so that the metadata log can still confirm a removal in a full store.
+  const uint64_t log_bytes = std::min(usage.capacity_bytes / kLogSpaceDivisor, kMaxLogSpace);
+  usage.capacity_bytes -= log_bytes;
+  usage.available_bytes -= std::min(log_bytes, usage.available_bytes);
   const uint64_t reserve_bytes = std::min(rebuild_reserve_bytes_.load(), usage.available_bytes);
   return {version,
           usage.capacity_bytes - reserve_bytes,
@@ -148,10 +156,9 @@ store::NodeStatus StoreService::get_status() const {
 
 uint64_t StoreService::get_max_used_bytes(const net::HttpHeaders& put_headers) const {
   if (put_headers.contains(store::kKeepReserveHeader)) return unreserved_capacity_;
-  const uint64_t reserve_bytes = rebuild_reserve_bytes_;
-  if (reserve_bytes == 0 || put_headers.contains(store::kUseReserveHeader)) return UINT64_MAX;
   const uint64_t capacity = disk_capacity_;
-  return capacity - std::min(capacity, reserve_bytes);
+  if (capacity == 0 || put_headers.contains(store::kUseReserveHeader)) return UINT64_MAX;
+  return capacity - std::min(capacity, rebuild_reserve_bytes_.load());
 }
 
 Status StoreService::check_disk(store::Operation operation) const {
@@ -223,6 +230,7 @@ void StoreService::admit_request(store::Operation operation, std::unique_ptr<net
       responder(make_response(operation == kPing ? net::HttpBody() : answer_heartbeat(message)));
     });
   }
+  if (operation == kAnchorQuery || operation == kAnchorUpdate) return admit_anchor_request(std::move(request));
   if (operation == kGet) return admit_get(std::move(request));
   AdmissionRequest admission = describe_request(*request);
   RequestQueue& queue = select_queue(operation, admission.size);
@@ -272,6 +280,23 @@ void StoreService::admit_get(std::unique_ptr<net::PendingRequest> request) {
       });
     };
     queue.admission->enqueue(std::move(admission), std::move(on_admission));
+  });
+}
+
+// Every commit waits for the anchor, so its requests skip the queues. Each client has at most four in flight.
+void StoreService::admit_anchor_request(std::unique_ptr<net::PendingRequest> request) {
+  if (request->get_content_length() > store::kMaxPaxosFrameSize) {
+    return request->discard_body_and_respond(
+        make_response(make_error(ErrorCode::kInvalidArgument, "the body exceeds {} bytes", store::kMaxPaxosFrameSize)));
+  }
+  request->accept([this](const net::HttpRequest& message, net::HttpResponder responder) {
+    const Buffer body = store::get_received_body(message.body);
+    faults_.corrupt_bytes(body.span());
+    acceptor_.handle_request(
+        body.span(), [this, responder = std::move(responder)](const Result<Buffer>& reply) mutable {
+          send_response(make_response(reply.transform([](const Buffer& frame) { return net::HttpBody{frame}; })), 0,
+                        std::move(responder));
+        });
   });
 }
 
@@ -354,7 +379,7 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
     case store::Operation::kList:
       return operations_.list_fragments(body);
     case store::Operation::kSweep:
-      return operations_.sweep_groups(body, shutdown_.get_token());
+      return operations_.sweep_groups(body, acceptor_.has_seen_anchor(), shutdown_.get_token());
     case store::Operation::kRepair:
       return operations_.repair_groups(body, shutdown_.get_token());
     case store::Operation::kPlacement:
@@ -366,6 +391,8 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
     case store::Operation::kPing:
     case store::Operation::kHeartbeat:
     case store::Operation::kFaults:
+    case store::Operation::kAnchorQuery:
+    case store::Operation::kAnchorUpdate:
       break;
   }
   return make_error(ErrorCode::kUnsupported, "the operation does not run on a worker thread");

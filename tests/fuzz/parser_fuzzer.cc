@@ -8,7 +8,7 @@
 
 #include "base/config_reader.h"
 #include "base/procfs.h"
-#include "base/state_archive.h"
+#include "base/struct_codec.h"
 #include "cache/member_index.h"
 #include "cache/peer/peer_protocol.h"
 #include "etcd/grpc_call.h"
@@ -22,6 +22,7 @@
 #include "metadata_server/raft_log.h"
 #include "net/http2_session.h"
 #include "net/http_codec.h"
+#include "store/anchor/paxos_codec.h"
 #include "store/cluster/group_summary.h"
 #include "store/cluster/node_faults.h"
 #include "store/cluster/protocol.h"
@@ -77,6 +78,24 @@ void parse_fragment_record(const Buffer& input) {
   if (!hashes) return;
   const auto blocks = format::VerifiedBlocks::verify(id->layout.chunk, *hashes, 0, record->payload);
   CHECK(!blocks || id->layout.chunk != kChunkRef || std::ranges::equal(blocks->data().span(), kChunk.data().span()));
+}
+
+// The input is the payload of a frame, since a fuzzer would not find its checksum.
+void parse_anchor_messages(const Buffer& input) {
+  std::ignore = store::parse_checked_frame(input.span());
+  format::ByteEncoder payload;
+  payload.write_bytes(input.span());
+  const Buffer frame = store::make_checked_frame(payload);
+  std::ignore = store::decode_acceptor_reply(frame.span());
+  std::ignore = store::decode_acceptor_state(frame.span());
+  if (const auto request = store::decode_acceptor_request(frame.span())) {
+    CHECK(std::ranges::equal(store::encode_acceptor_request(*request).span(), frame.span()));
+  }
+}
+
+Buffer make_anchor_request() {
+  const Buffer frame = store::encode_acceptor_request({.vote = store::make_founding_vote({1, "name", "host:1"})});
+  return Buffer::copy_from(*store::parse_checked_frame(frame.span()));
 }
 
 void parse_store_messages(const Buffer& input) {
@@ -233,7 +252,7 @@ void parse_procfs_files(const Buffer& input) {
   if (const auto mapping = procfs::parse_mapping(text)) CHECK(mapping->addresses.offset <= mapping->addresses.end());
 }
 
-using ArchivedState = std::tuple<std::vector<std::shared_ptr<metadata::Inode>>, std::variant<int, std::string>>;
+using EncodedState = std::tuple<std::vector<std::optional<metadata::Inode>>, RangeSet, std::string>;
 
 std::vector<Parser> list_parsers() {
   const format::TreeNode leaf{.extents = {{{0, 5}, kChunkRef, 0}, {{9, 3}, kChunkRef, 7}}};
@@ -251,6 +270,7 @@ std::vector<Parser> list_parsers() {
         store::encode_cell_listing({{fragment}, {1}}), store::encode_verify_request({1, {4, 2}, {kChunkRef}}),
         store::encode_summaries(std::array{store::Summary{1, {2, 3}}}, 2),
         concatenate(store::SweepFilter({9, {3}}, 1).encode({0, 1}))}},
+      {parse_anchor_messages, {make_anchor_request()}},
       {parse_json_messages,
        {store::encode_json_message(store::RepairRequest{}), store::encode_json_message(store::NodeFaults{}),
         make_buffer(metadata::encode_commit({2, "id", {{{5, 5, 1, kChunkRef}, 3}}})),
@@ -274,8 +294,8 @@ std::vector<Parser> list_parsers() {
        {make_buffer("State:\tS\nNStgid:\t5\t1\nSigPnd:\t0100\npos:\t0\nflags:\t02\nmnt_id:\t9\n"),
         make_buffer("1 (a) S 0 1 1 0 -1 4"), make_buffer("1000-3000 rw-s 00 103:2a 7 /a"),
         make_buffer("5 1 8:1 / /mnt rw\n"), make_buffer("-1 0x10 0x20\n")}},
-      {[](const Buffer& input) { std::ignore = load_state<ArchivedState>(as_string_view(input.span())); },
-       {make_buffer(save_state(ArchivedState{{std::make_shared<metadata::Inode>(), nullptr}, "text"}).value())}},
+      {[](const Buffer& input) { std::ignore = decode_struct<EncodedState>(as_string_view(input.span())); },
+       {make_buffer(encode_struct(EncodedState{{metadata::Inode(), std::nullopt}, {}, "text"}).value())}},
       {parse_config, {make_buffer("[mount]\r\nsize = 4 mib\ntimeout = \"5m\"\n"), make_buffer("1.5GiB")}},
       {[](const Buffer& input) { parse_http(input, net::MessageKind::kRequest); },
        {make_buffer("PUT /v1/put HTTP/1.1\r\nHost: a\r\nContent-Length: 3\r\n\r\nabc")}},

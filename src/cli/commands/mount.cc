@@ -85,8 +85,17 @@ class MountCommand : public ServerCommand {
     client_config.store.keeps_connections_open = true;
     client_config.store.adopts_prefix = !config.mount.read_only;
     const Connection connection = TRY(connect_to_cluster(client_config, stop_token));
-    TRY(metadata::wait_until_mountable(*connection.etcd, config.expected_store_node_count,
-                                       {make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
+    TRY(metadata::wait_for_filesystem(*connection.etcd,
+                                      {make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
+    // The check runs while etcd is silent, so the addresses of the anchor are read now.
+    TRY(connection.log->open_writer({make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
+    connection.etcd->set_rollback_check(
+        std::bind_front(&maintenance::MetadataLog::check_no_rollback, connection.log.get()));
+    TRY(connection.log->prepare_store({make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
+    maintenance::ReclaimingStore store(*connection.store, *connection.etcd);
+    connection.etcd->set_log_confirmer([&](const etcd::LogPosition& record, const CallContext& context) {
+      return store.run_put([&] { return connection.log->confirm_record(record, context); }, context);
+    });
     etcd::EtcdClient monitor_etcd(*connection.http, config.etcd);
     const std::jthread member_discovery =
         etcd::start_member_discovery(*connection.http, {connection.etcd.get(), &monitor_etcd}, config.etcd.endpoints);
@@ -95,7 +104,6 @@ class MountCommand : public ServerCommand {
                                            std::bind_front(&etcd::EtcdClient::set_availability, connection.etcd.get()),
                                            monitor_stop_token);
     });
-    maintenance::ReclaimingStore store(*connection.store, *connection.etcd);
     const fuse::MountServices services{config.tls, config.cache, *connection.http, *connection.etcd, store};
     const auto report_readiness = [&] {
       on_ready();

@@ -3,7 +3,9 @@
 #include <ranges>
 #include <set>
 
+#include "cli/anchor_health.h"
 #include "cli/connection.h"
+#include "cli/log_health.h"
 #include "cli/metadata_health.h"
 #include "cli/output.h"
 #include "maintenance/audit/garbage_classifier.h"
@@ -97,7 +99,9 @@ Result<RedundancyFindings> find_redundancy_problem(const config::Config& config,
   const store::ErasureScheme scheme = config.store.get_scheme();
   const auto store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, make_context()));
   const ContextFactory contexts{config.connect_timeout, Priority::kMaintenance, stop_token};
-  maintenance::GarbageClassifier classifier(*connection.etcd, *store, contexts);
+  maintenance::GarbageClassifier classifier(
+      *connection.etcd, *store, contexts,
+      read_log(connection, make_context()).value_or(maintenance::LogState()).list_upload_ids());
   const store::RedundancyScanReport scan =
       TRY(store::run_redundancy_scan(client, *connection.etcd, scheme, make_context(),
                                      std::bind_front(&maintenance::GarbageClassifier::are_garbage, &classifier)));
@@ -281,6 +285,9 @@ Status check_format(etcd::KeyValueStore& etcd, const CallContext& context, Healt
   const std::vector<std::string>& outdated = state->outdated_processes;
   report.details["format"] = {{"version", state->version}, {"outdated_processes", outdated}};
   std::string& summary = report.summary.emplace_back(std::format("Format version: {}.", state->version));
+  if (state->needs_anchor && outdated.empty()) {
+    summary += " It rises once every store node has answered, or the bucket has shown that it obeys If-Match.";
+  }
   if (outdated.empty()) return {};
   summary += fmt::format(" It rises to {} once {} more processes are upgraded: {}{}.", etcd::kSupportedFormatVersion,
                          outdated.size(), fmt::join(outdated | std::views::take(kMaxListedCount), ", "),
@@ -334,7 +341,10 @@ class StatusCommand : public Command {
     if (status && !config.meta_node.members.empty())
       report_outdated_members(members, *connection.http, context, report);
     if (status) status = check_store(config, connection, members.etcd_token, context, report);
+    if (status)
+      status = check_metadata_log(connection, {make_deadline(config.connect_timeout), {}, stop_token}, report);
     if (!status) report.problems.push_back("Files cannot be opened or committed: " + status.error().message);
+    if (report.details.contains("has_enough_racks")) check_anchor(config, connection, stop_token, report);
     print_report(report);
     if (!report.problems.empty()) return make_error(ErrorCode::kUnavailable, "the cluster is not healthy");
     return {};

@@ -73,6 +73,7 @@ Result<bool> Collector::collect_if_due() {
 Result<CollectionReport> Collector::run_collection(const metadata::RetentionPolicy& retention,
                                                    double max_automatic_backup_ratio) {
   const CollectionOptions options{
+      .log = services_.log,
       .retention = retention,
       .release_automatic_backup = [&] { return services_.backups.release_automatic_backup(services_.session); },
       .max_automatic_backup_ratio = max_automatic_backup_ratio,

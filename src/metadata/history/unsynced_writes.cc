@@ -54,8 +54,7 @@ Result<std::optional<UnsyncedWrite>> try_decode_unsynced_write(const etcd::KeyVa
   return decode_unsynced_write(key);
 }
 
-Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context) {
-  if (!has_unsynced_write_keys(etcd)) return {};
+etcd::Put make_unsynced_write_put(const UnsyncedWrite& write) {
   etcd::Json value{{"directory", write.directory_id},
                    {"base_sequence", write.base_sequence},
                    {"is_reported", write.is_reported},
@@ -64,8 +63,12 @@ Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write,
   if (write.publication_deadline != Timestamp())
     value["publication_deadline_ms"] =
         std::chrono::floor<Duration>(write.publication_deadline.time_since_epoch()).count();
-  TRY(etcd.execute({{etcd::require_present(keys::format_head(write.inode_id))},
-                    {etcd::Put{format_file_prefix(write.inode_id) + write.host_name, value.dump()}}},
+  return {format_file_prefix(write.inode_id) + write.host_name, value.dump()};
+}
+
+Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context) {
+  if (!has_unsynced_write_keys(etcd)) return {};
+  TRY(etcd.execute({{etcd::require_present(keys::format_head(write.inode_id))}, {make_unsynced_write_put(write)}},
                    context));
   return {};
 }

@@ -35,6 +35,7 @@ struct UnsyncedWrite {
 };
 
 bool has_unsynced_write_keys(etcd::KeyValueStore& etcd);
+etcd::Put make_unsynced_write_put(const UnsyncedWrite& write);
 // Whether the format version has UnsyncedCause::kUnconfirmedHead.
 bool can_store_unconfirmed_head(etcd::KeyValueStore& etcd);
 // Whether `head` is empty only because `write` has not been published.

@@ -44,6 +44,16 @@ Result<WriteGate::Closure> WriteGate::close_between_writes(ThreadId thread_id, c
   return Closure(this, [](WriteGate* gate) { gate->open_gate(); });
 }
 
+std::optional<ThreadId> WriteGate::export_state() {
+  MutexLock lock(mutex_);
+  return writer_id_;
+}
+
+void WriteGate::import_state(std::optional<ThreadId> writer_id) {
+  MutexLock lock(mutex_);
+  writer_id_ = writer_id;
+}
+
 void WriteGate::open_gate() {
   MutexLock lock(mutex_);
   is_closed_ = false;

@@ -6,7 +6,6 @@
 
 #include "base/mutex.h"
 #include "base/result.h"
-#include "base/state_codec.h"
 #include "vfs/process/caller.h"
 
 namespace sparsefs::vfs {
@@ -33,9 +32,11 @@ class WriteGate {
   // Returns when no direct write is partly applied. The backing inode's lock permits one caller at a time.
   Result<Closure> close_between_writes(ThreadId thread_id, const PassBarrier& pass_barrier) EXCLUDES(mutex_);
 
- private:
-  friend StateCodec<WriteGate>;
+  // For a handover.
+  std::optional<ThreadId> export_state() EXCLUDES(mutex_);
+  void import_state(std::optional<ThreadId> writer_id) EXCLUDES(mutex_);
 
+ private:
   void open_gate() EXCLUDES(mutex_);
 
   Mutex mutex_;

@@ -126,30 +126,6 @@ FileHandle* FlushExecutor::find_handle(HandleId handle_id) const {
   return found == handle_ids_.end() ? nullptr : found->first;
 }
 
-SavedFlushState FlushExecutor::save_state() {
-  MutexLock lock(mutex);
-  return {state_, handle_ids_, std::ranges::to<std::set>(exit_watches | std::views::keys),
-          release_deadline_ - SteadyClock::now()};
-}
-
-void FlushExecutor::load_state(SavedFlushState saved) {
-  ExitWatches loaded_watches;
-  for (const ProcessId process_id : list_active_writers(saved.state)) {
-    auto exit_watch = processes_.watch_exit(process_id);
-    // An ended writer that the previous process did not watch may have been a kernel thread.
-    if (exit_watch && (saved.watched_process_ids.contains(process_id) || !exit_watch->has_ended())) {
-      loaded_watches[process_id] = std::move(exit_watch);
-    }
-  }
-  shared.revoked_handle_count += handles.count_revoked_handles();
-  MutexLock lock(mutex);
-  saved.state.max_process_count = state_.max_process_count;
-  state_ = std::move(saved.state);
-  handle_ids_ = std::move(saved.handle_ids);
-  exit_watches = std::move(loaded_watches);
-  release_deadline_ = SteadyClock::now() + saved.release_timeout;
-}
-
 FlushActions FlushExecutor::run_transition(const events::Event& event) {
   FlushActions actions = apply_event(state_, event);
   for (const actions::Action& action : actions) run_action(action);
@@ -184,8 +160,6 @@ void FlushExecutor::run_action(const actions::Action& any_action) {
       [&](const ClearExitWatches&) REQUIRES(mutex) { exit_watches.clear(); },
       [&](const SetReleaseDeadline&)
           REQUIRES(mutex) { release_deadline_ = make_deadline(shared.environment.options.resolution_timeout); },
-      [&](const ObserveBase&)
-          REQUIRES(mutex) { send_event(events::BaseObserved{shared.inodes.get_inode(node).head.revision}); },
       [&](const WakeWaiters&) { state_changed_.notify_all(); }};
   std::visit(runners, any_action);
 }
@@ -296,7 +270,7 @@ void FlushExecutor::start_background_commit(Flush flush) {
 void FlushExecutor::start_classification(const actions::ClassifyDeath& action) {
   std::vector<overlay::Edit> edits;
   if (may_abandon_changes(action.policy) && action.policy != DeathPolicy::kAbandon) {
-    edits = shared.inodes.get_file(node)->list_edits(action.origin);
+    edits = shared.inodes.get_file(node)->list_edits();
   }
   for (overlay::Edit& edit : edits) edit.is_base_cut_by_sync |= state_.killed_writers.has_sync_cut(edit.base_change);
   auto exit_watch = action.exiting_process_id ? exit_watches.at(*action.exiting_process_id) : nullptr;
@@ -337,7 +311,8 @@ void FlushExecutor::resolve_failure() {
   io.replace_pages_and_size();
   const std::optional<DiscardEntry> entry = shared.discards.find_entry(get_inode_id());
   if (!entry || entry->facts.was_written_since) return;
-  marker.mark_failed_close();
+  // After a death or a conflict, another host's later commit is a whole save, whose rename must succeed.
+  marker.mark_failed_close(/*covers_later_head=*/entry->facts.applies_to_later_processes);
   if (auto write = marker.take_missing_write()) shared.missing_keys.add_write(*std::move(write));
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
-#include "base/state_codec.h"
 #include "metadata/history/unsynced_writes.h"
 #include "vfs/environment.h"
 #include "vfs/inode/inode_table.h"
 
 namespace sparsefs::vfs {
+
+struct SavedWriteMarker;
 
 // For metadata::UnsyncedWrite::host_name. Mounts can share a host name, but not the directory of their discard log.
 std::string get_mount_name(const Services& services);
@@ -36,8 +37,13 @@ class UnsyncedWriteMarker {
   // precede any commit of the stores.
   void remark_late_stores(const InodeState& state, const Caller& caller);
   // These two are for any policy, and give up after kKeyTimeout. The first follows the discard, and needs no reference.
-  void mark_failed_close() { try_put_key(metadata::UnsyncedCause::kFailedClose); }
-  void mark_background_commit() { try_put_key(metadata::UnsyncedCause::kBackgroundCommit); }
+  // The key applies to this host's base, or with `covers_later_head`, to what another host has committed since.
+  void mark_failed_close(bool covers_later_head) {
+    try_put_key(metadata::UnsyncedCause::kFailedClose, covers_later_head);
+  }
+  void mark_background_commit() {
+    try_put_key(metadata::UnsyncedCause::kBackgroundCommit, /*covers_later_head=*/false);
+  }
   // After a discard. Returns the key that etcd still lacks, if any.
   std::optional<metadata::UnsyncedWrite> take_missing_write();
   // The file is empty, whatever any host has written to an empty base.
@@ -48,9 +54,11 @@ class UnsyncedWriteMarker {
   // The key may have been deleted. Does not wait.
   void reset() { is_first_save_checked_ = has_marked_stores_ = is_first_save_closed_ = false; }
 
- private:
-  friend StateCodec<UnsyncedWriteMarker>;
+  // For a handover.
+  SavedWriteMarker export_state() const;
+  void import_state(const SavedWriteMarker& saved);
 
+ private:
   // A close follows every commit so far, so its key names the head, also if an open handle has kept this host at an
   // older base. Nothing if the file was removed.
   Result<std::optional<etcd::Sequence>> read_head_sequence(InodeId inode_id, const CallContext& context);
@@ -59,7 +67,7 @@ class UnsyncedWriteMarker {
                  metadata::UnsyncedCause cause = metadata::UnsyncedCause::kPolicy, Timestamp publication_deadline = {});
   Status put_key_of_late_stores(const CallContext& context);
   void record_missing_key(const Status& status);
-  void try_put_key(metadata::UnsyncedCause cause);
+  void try_put_key(metadata::UnsyncedCause cause, bool covers_later_head);
 
   const Environment& environment_;
   InodeTable& inodes_;

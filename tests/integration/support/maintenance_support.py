@@ -22,13 +22,13 @@ def run_fsck(cluster):
 
 
 def measure_stored_bytes(cluster):
-    """Returns the bytes on the store nodes' disks, per copy of a cluster with three copies."""
+    """Returns the bytes on the store nodes' disks, per copy of a cluster with three copies, without the anchor."""
     if cluster.minio:
-        return sum(cluster.minio.list_objects().values())
+        return sum(size for key, size in cluster.minio.list_objects().items() if not key.endswith("/anchor"))
     total = 0
     for node in cluster.list_nodes("store"):
         for directory, _, names in os.walk(node["data_dir"]):
-            for name in names:
+            for name in set(names) - {"anchor", "anchor.written"}:
                 try:
                     total += (Path(directory) / name).stat().st_blocks * 512
                 except FileNotFoundError:
@@ -81,3 +81,7 @@ def assert_committed(cluster, name, contents):
     with cluster.open_cold_mount() as mount:
         assert compute_digest((mount / name).read_bytes()) == compute_digest(contents)
         return cluster.get_stats(mount)
+
+
+def count_collections(cluster, outcome):
+    return get_maintenance_metric(cluster, f'maintenance_{outcome}_total{{task="collection"}}')
