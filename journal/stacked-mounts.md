@@ -97,3 +97,28 @@ Bind mounts and containers refer to the outer mount alone. The kernel opens a ba
 
 Before Linux 6.9, without `CAP_SYS_ADMIN` in the initial user namespace, or with `mount.passthrough = false`, there is no backing mount. The same handlers serve
 the page cache of the only inode, and writes are serialized. The mount says so once at its start.
+
+## What the tests found
+
+The first run of the 1,304 semantics tests found three faults of the mount. Each was something that the kernel does to its own inode, which the design had not listed.
+
+| Symptom | Cause |
+|---|---|
+| `st_blocks` left out pages that a mapping had just read | A page read or a writeback invalidates the attributes of its own inode. The mount now does so for the outer one |
+| A reader in a retired cache generation missed an `O_DSYNC` append | Its GETATTR used to correct the size. A backing inode's reply never does, so **every change of a file's size must be given to `set_backing_size`** |
+| `POSIX_FADV_WILLNEED` fetched nothing | The advice goes to the outer inode's page cache. Such a read now fills the block cache, and is then refused |
+
+`posix_fadvise` and `sync_file_range` do not reach the backing file, and no request reports them. Tests that used them to drop or write back pages now use `MADV_PAGEOUT` or a close.
+
+A wrong guess was that `/proc` would no longer be needed. The outer RELEASE does show the last close, but a single mount has no such request and must stay correct, so `CloseDetector`
+keeps its scan. `TailReaderTable` stays for that mode, and for files with an `O_RDWR` handle: no request says whether such a handle is mapped.
+
+## Measurements
+
+30,000 writes of 1 byte to 4 KiB from 32 threads and their `fsync`, with one store node on tmpfs. Five alternating runs, in seconds, at a load average near 90 on 32 cores.
+
+| Release 0.4.0 | One mount, which polls after small writes | Two mounts |
+|---|---|---|
+| 0.95 (0.78-1.04) | 1.28 (1.02-1.65) | 0.44 (0.39-1.11) |
+
+On idle cores that poll had made a small write 2.5 times as fast. Here it seems to cost time, presumably because each `sched_yield` gives the core away. Nothing was timed on an idle machine.
