@@ -6,7 +6,7 @@
 
 namespace sparsefs::vfs {
 
-// Not carried: mappable_, whose default is a superset, and padding_, which only a running write sets.
+// Not carried: mappable_, whose default is a superset, and extension_, which only a running write sets.
 SavedPageCache PageCacheGuard::export_state() {
   const MutexLock lock(mutex_);
   return {.cached = cached_, .stale = stale_, .older_stale = older_stale_, .deferred = deferred_};
