@@ -33,6 +33,7 @@ models.
 
 ## The write path
 
+- [Two stacked mounts](stacked-mounts.md)
 - [The extent tree](extent-tree.md)
 - [Staging layout: reused segments, not sparse files at the file's offsets](staging-layout.md)
 - [Staging in memory, and chunks as lists of pieces](write-pipeline.md)

@@ -156,3 +156,24 @@ Another model read each changed test. The two parameters that were added to the 
 - Under a sanitizer, the history test has a deadline for each round.
 
 The fragment total in `IdleRepairPass`, which 0.3.0 did not check, may now fall. A second model found the set-up changes for S3 as strict as before.
+
+## Release 0.5.0
+
+Language models that had not changed these tests found them less strict than before. None has been replaced yet.
+
+| Test | Change |
+|---|---|
+| `test_nodes_whose_directories_were_deleted_acknowledge_no_put` | It now deletes three nodes that leave the anchor its majority. With any three, commits stop |
+| Two tests of former holders in `test_lost_locks.py` | They expect `ESTALE` for an unrelated rename, which succeeded. The case of an empty temporary file is gone |
+| Three LMDB tests; two range tests | They run only with `locks=lmdb`, or on SQLite's bytes |
+| `lock_reclaim_test.cc` | Its loss of etcd keeps the revocations, as the log does |
+| Two expected failures for the key of a discard | They are no longer strict, since the key is now retried |
+| `test_sync_after_close_never_publishes_over_a_later_commit`; the fixture of `ClosedFilePublisherTest` | They lost the check of the head through another mount, and of one stored draft |
+| `test_closed_file_outlasts_an_outage_shorter_than_the_io_timeout` | It covers only a mapping |
+| The checker's `job_files.py` and `policies.py` | `EIO` on a file of size 0 counts as empty, and the synced record is eight zero bytes, as a hole is |
+| The checker's analysis | Around a recovery of etcd, it excuses updates that were visible but not confirmed. Its last such change has no review |
+| About 24 tests of S3 prefixes, catalogs and deletions | They run only at format 4. A wrong or outdated prefix has no test at format 5 |
+| `test_backup_restores_files_and_history_after_all_metadata_is_lost` | It starts the store nodes first, and runs `claim-bucket` on S3 |
+| `test_forced_removal_leaves_the_reserve` | This expected failure is deleted, since a rebuild may use all space |
+
+Two changes have no review: `test_policies_hold_across_a_handover`, and `test_unsearchable_root.py`, which replaces two tests.
