@@ -14,6 +14,7 @@ import pytest
 
 from harness.cluster import wait_until
 from harness.etcd_recovery import run_second_etcd
+from support.backups import list_backups
 from support.cold_files import MIB, check_range, compute_digest, publish_file
 from support.detached_writer import DetachedWriter
 from support.maintenance_support import (
@@ -290,9 +291,13 @@ def test_backup_in_a_second_etcd_cluster_can_be_checked_and_deletes_nothing(manu
         collect_garbage(manual_cluster)
         if manual_cluster.minio:
             manual_cluster.run_with_config("metadata", "claim-bucket", *arguments)
+            # The claim is a rollback, so a backup retains the later commit.
+            assert collect_garbage(manual_cluster, *arguments)["deleted_bytes"] < len(contents)
+            for backup in list_backups(manual_cluster, *arguments):
+                manual_cluster.run_with_config("metadata", "delete-backup", backup["id"], *arguments)
             assert collect_garbage(manual_cluster, *arguments)["deleted_bytes"] > len(contents)
-            (mount / "new").unlink()
-            wait_until(lambda: "another etcd" in manual_cluster.run_with_config("gc", check=False).stderr, "a refusal")
+            result = manual_cluster.run_with_config("gc", check=False)
+            assert result.returncode == 1 and "metadata log" in result.stderr
 
 
 def destroy_large_chunks(cluster):
