@@ -23,7 +23,7 @@ STORE_COUNTS = {"ec": 6, "copies": 3, "tmpfs": 6, "unstored": 6, "serialized": 6
 # The nodes of these clusters discard fragments, and repair would spend CPU time on them.
 DISCARDING_SETTINGS = {
     "unstored": ["maintenance.interval=1h"],
-    "serialized": ["maintenance.interval=1h", "mount.parallel_writes=false"],
+    "serialized": ["maintenance.interval=1h", "mount.passthrough=false"],
 }
 ROOFLINE_SYSTEMS = ("discard", "serialized_discard", "pipeline")
 REFERENCE_SYSTEMS = (*ROOFLINE_SYSTEMS, "seaweedfs")

@@ -84,7 +84,7 @@ class SparseFs(System):
     ) -> None:
         super().__init__(directory, cleanups)
         self.binary = binary
-        config = dict(text.split("=", 1) for text in ["mount.parallel_writes=true", *settings])
+        config = dict(text.split("=", 1) for text in settings)
         cluster = Cluster(
             directory / "cluster", stores=store_count, mounts=1, config=config, binary=binary, backend="nodes"
         )

@@ -26,7 +26,7 @@ PAGE_SIZE = 4096
 # The deltas stay below SPAN, and the scanning reader above it, because discarded chunks cannot be read.
 SPAN = 700 * GIB
 SCAN_BYTES_PER_SECOND = 256 * MIB
-VARIANTS = ["mount.parallel_writes=false", "mount.parallel_writes=true"]
+VARIANTS = ["mount.passthrough=false", "mount.passthrough=true"]
 
 
 @contextlib.contextmanager

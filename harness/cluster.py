@@ -29,7 +29,7 @@ from harness.processes import (
 REPOSITORY = Path(__file__).resolve().parents[1]
 BINARY = Path(os.environ.get("SPARSEFS_BINARY", REPOSITORY / "build/bin/sparsefs")).absolute()
 DEFAULT_BACKEND = os.environ.get("SPARSEFS_TEST_BACKEND", "nodes")
-DEFAULT_CONFIG = {"mount.parallel_writes": True} if os.environ.get("SPARSEFS_TEST_PARALLEL_WRITES") else {}
+DEFAULT_CONFIG = {"mount.passthrough": False} if os.environ.get("SPARSEFS_TEST_SINGLE_MOUNT") else {}
 REMOTE_PROFILE = {"latency_ms": 20, "error_rate": 0.01}
 
 type Config = Mapping[str, object]

@@ -1,7 +1,6 @@
 # Two stacked mounts
 
-**This design is not in the product yet.** Commit 5cfe67a8 has it, and `git diff a1d2fe82 5cfe67a8` is the change. It still needs one run of the whole suite, the sanitizers,
-`make test-kernels`, and a test by someone who did not write it. For that merge:
+Two rules bind all code in `src/fuse` and `src/vfs`:
 
 - A backing inode's size never corrects itself. Code that changes a file's size or base under open handles must call `KernelCache::refresh_backing_size`.
 - A handler that holds the outer inode lock and then takes the backing one must first call `WriteGate::record_inode_lock`.

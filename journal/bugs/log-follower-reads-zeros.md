@@ -32,7 +32,11 @@ and the fix none in 7,022.
 | Direct handles for the readers | A reader may open first, and a handle cannot change its mode. They also have the [hazards of direct reads](../readers-beside-writers.md) |
 | Storing the new bytes into the page | The kernel has dropped it before the request, and `FUSE_NOTIFY_STORE` raises the size before it copies |
 
-**What stays.** The race needs a preemption within a few instructions, and one of these: a reader that the mount's `/proc` does not show;
+**With a backing mount** the kernel drops no page before a direct write. An append to a file that has no `O_RDWR` handle then
+[changes the last page in place](../stacked-mounts.md#appends), and waits for no thread, unless something else has dropped a page since the previous append.
+With one mount no such fix exists: from Linux 6.6 on, `fuse_direct_io` drops the page before the mount hears of the write.
+
+**What stays** for the other appends. The race needs a preemption within a few instructions, and one of these: a reader that the mount's `/proc` does not show;
 one that then gets no CPU for 5 s; more than 256 reading threads; a thread that has neither opened the file nor sent a request, in
 `splice` or `sendfile`, or at the first append; an append during the first moments after a handover.
 

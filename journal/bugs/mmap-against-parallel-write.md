@@ -9,7 +9,7 @@ Both blocked for ever, and so did every reader of the process's `/proc/PID/cmdli
 **Cause.** `fuse_file_mmap` holds the mmap lock while it waits for parallel writes, and the write needs that lock to fault its buffer in.
 No request is outstanding, so the mount cannot end it.
 
-**Fix.** `mount.parallel_writes` is off by default. Keeping it for `O_WRONLY` handles is unsafe, since their process may map another
+**First fix.** `mount.parallel_writes` was off by default. Keeping it for `O_WRONLY` handles is unsafe, since their process may map another
 descriptor, and the delta cycle opens `O_RDWR` anyway.
 
 **Cost.** [Measured earlier](../../docs/performance.md#the-delta-cycle) with nodes that discard: 1.99 GiB/s for one file against 3.97. In three
@@ -17,5 +17,6 @@ alternating runs against 0.3.0 at a load average near 100, with three copies on 
 749, and 50,000 tiny writes took 4.0 to 4.6 s against 1.1 to 1.5.
 A write that waits for staging space delays the other writes to its file.
 
+**Second fix.** A mapping uses the inode of a [backing mount](../stacked-mounts.md), which has no parallel writes. The key is gone, and writes are parallel again.
+
 **Test.** `test_shared_mapping_during_a_write_from_a_nonresident_buffer_does_not_deadlock`, which runs only in a guest: `make test-kernels`.
-Its case with the key is an expected failure.

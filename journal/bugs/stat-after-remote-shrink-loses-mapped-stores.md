@@ -36,7 +36,9 @@ That takes up to two scheduler ticks for a thread that computes, and up to 5 s f
 | The new permissions with the old size in a lookup's reply | The withheld reply to a concurrent `stat` makes the kernel ignore it |
 | The helper's SETATTR before each such reply | `rename`, `unlink` and `chmod` send those requests while they hold the locks that the helper needs |
 
-**Still open** in those cases if `/proc` hides the thread, it gets no CPU for 5 s, or over 256 threads get such a reply. By reading, the size that a discard restores
+**With a [backing mount](../stacked-mounts.md#coherence)** a `stat` changes only the outer inode, which has no pages. The race is gone, and no open waits for a thread.
+
+**Still open** with one mount, in those cases, if `/proc` hides the thread, it gets no CPU for 5 s, or over 256 threads get such a reply. By reading, the size that a discard restores
 under an open reader can also reach the kernel through a `stat`; that was not reproduced.
 
 **Tests.** `test_save_after_a_smaller_remote_revision_keeps_its_stores_beside_preempted_stat_calls`, `test_remote_revision_does_not_hide_a_later_chmod`,

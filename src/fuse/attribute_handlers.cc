@@ -75,6 +75,9 @@ Status handle_setattr(Server& server, fuse_req_t request, fuse_ino_t node_id, st
     if (node_id == node->get_current_id()) node->mark_kernel_permissions_current();
     return reply_attributes(request, filesystem.get_inodes().describe_node(*node));
   };
+  if (node_id == node->get_current_id()) node->get_write_gate().record_inode_lock();
+  // A writer has removed the attribute that the handler of GETXATTR has reported.
+  if (fields == 0 && has_passthrough_writer(server, *node)) return reply_with_node();
   // WriteBarrier::replace_size() needs only the reply. The kernel may have asked to clear the set-ID bits.
   if (server.barrier.is_helper_thread(fuse_req_ctx(request)->pid)) return reply_with_node();
   const bool has_size = (fields & FUSE_SET_ATTR_SIZE) != 0;

@@ -51,8 +51,11 @@ Status wait_for_helper(const File& socket) {
 
 Status send_connection_files(const File& socket, const Barrier::Connection& connection, const File* handover_socket) {
   std::vector<int> descriptors{connection.device, connection.request_headers, connection.recovery_table};
+  const Barrier::Connection::Backing& backing = connection.backing;
+  if (backing.device_number != 0)
+    descriptors.insert(descriptors.end(), {backing.device, backing.request_headers, backing.root});
   if (handover_socket != nullptr) descriptors.push_back(handover_socket->descriptor());
-  TRY(send_local_message(socket, std::to_string(connection.device_number), descriptors));
+  TRY(send_local_message(socket, std::format("{} {}", connection.device_number, backing.device_number), descriptors));
   return wait_for_helper(socket);
 }
 
@@ -177,7 +180,11 @@ Status Barrier::run_between_writes(vfs::KernelInodeId node_id, const std::functi
 
 Status Barrier::write_back_pages(vfs::KernelInodeId node_id, const CallContext& context) {
   const ScopedTimer timer(get_barrier_histogram());
-  return run_request(node_id, {BarrierOperation::kCloseAndSetAttribute}, [] {}, context);
+  // write_back_faulting_pages() has waited for the writeback of a backing file.
+  const bool has_backing_mount = connection_.backing.device_number != 0;
+  return run_request(
+      node_id, {has_backing_mount ? BarrierOperation::kSetAttribute : BarrierOperation::kCloseAndSetAttribute}, [] {},
+      context);
 }
 
 void Barrier::start_lookup(vfs::KernelInodeId node_id) {
@@ -200,6 +207,15 @@ Status Barrier::replace_size(vfs::KernelInodeId node_id, const CallContext& cont
   return run_request(node_id, {BarrierOperation::kReplaceSize}, [] {}, context);
 }
 
+Result<bool> Barrier::has_size(vfs::KernelInodeId node_id, uint64_t size, const CallContext& context) {
+  const std::function<void()> no_action;
+  Request request{node_id, no_action};
+  const BarrierCommand command{.operation = BarrierOperation::kCheckSize, .holds_inode_lock = true, .min_size = size};
+  const Status status = run_request(request, make_page_cache_path(node_id), command, context);
+  if (request.error_number == ERANGE) return false;
+  return status.transform([] { return true; });
+}
+
 Status Barrier::write_back_faulting_pages(vfs::KernelInodeId node_id, std::span<const ByteRange> ranges,
                                           bool holds_inode_lock, const CallContext& context) {
   static auto& wait_time =
@@ -212,10 +228,12 @@ Status Barrier::write_back_faulting_pages(vfs::KernelInodeId node_id, std::span<
   for (; !ranges.empty(); ranges = ranges.subspan(command.range_count)) {
     command.range_count = std::min(ranges.size(), command.ranges.size());
     std::ranges::copy(ranges.first(command.range_count), command.ranges.begin());
-    TRY(run_request(node_id, command, [] {}, context));
+    TRY(run_on_page_cache(node_id, command, context));
   }
   if (!command.has_early_writeback_end || !holds_inode_lock) return {};
-  return wait_for_queued_writebacks(node_id, [&] { return refresh_size(node_id, context); }, context);
+  const BarrierCommand refresh{.operation = BarrierOperation::kRefreshSize, .holds_inode_lock = true};
+  return wait_for_queued_writebacks(
+      vfs::remove_generation(node_id), [&] { return run_on_page_cache(node_id, refresh, context); }, context);
 }
 
 Status Barrier::resolve_directory(const std::filesystem::path& path, const CallContext& context) {
@@ -245,6 +263,18 @@ bool Barrier::is_helper_thread(pid_t thread_id) const {
 
 std::string Barrier::make_alias_path(vfs::KernelInodeId node_id) const {
   return mountpoint_ / (alias_prefix_ + std::to_string(node_id));
+}
+
+std::string Barrier::make_page_cache_path(vfs::KernelInodeId node_id) const {
+  return connection_.backing.device_number != 0 ? std::to_string(node_id)
+                                                : make_alias_path(vfs::remove_generation(node_id));
+}
+
+Status Barrier::run_on_page_cache(vfs::KernelInodeId node_id, const BarrierCommand& command,
+                                  const CallContext& context) {
+  const std::function<void()> no_action;
+  Request request{node_id, no_action};
+  return run_request(request, make_page_cache_path(node_id), command, context);
 }
 
 Status Barrier::run_request(vfs::KernelInodeId node_id, const BarrierCommand& command,

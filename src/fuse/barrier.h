@@ -23,10 +23,18 @@ class Barrier final : public vfs::WriteBarrier {
 
   // What keep_connection() needs. The descriptors must stay open until stop().
   struct Connection {
+    struct Backing {
+      dev_t device_number = 0;  // 0 if there is no backing mount.
+      int device = -1;
+      int request_headers = -1;
+      int root = -1;
+    };
+
     dev_t device_number = 0;
     int device = -1;
     int recovery_table = -1;
     int request_headers = -1;
+    Backing backing;
   };
 
   // These three must be called in order. The first starts the helper, which does not enter the mount by itself.
@@ -49,6 +57,8 @@ class Barrier final : public vfs::WriteBarrier {
   Status refresh_size(vfs::KernelInodeId node_id, const CallContext& context) override EXCLUDES(mutex_);
   Status refresh_size_after_write(vfs::KernelInodeId node_id, const CallContext& context) override EXCLUDES(mutex_);
   Status replace_size(vfs::KernelInodeId node_id, const CallContext& context) override EXCLUDES(mutex_);
+  Result<bool> has_size(vfs::KernelInodeId node_id, uint64_t size, const CallContext& context) override
+      EXCLUDES(mutex_);
   Status write_back_faulting_pages(vfs::KernelInodeId node_id, std::span<const ByteRange> ranges, bool holds_inode_lock,
                                    const CallContext& context) override EXCLUDES(mutex_);
   Status resolve_directory(const std::filesystem::path& path, const CallContext& context) override EXCLUDES(mutex_);
@@ -77,6 +87,10 @@ class Barrier final : public vfs::WriteBarrier {
   };
 
   std::string make_alias_path(vfs::KernelInodeId node_id) const;
+  // For an operation on the inode with the page cache. `node_id` includes the current cache generation.
+  std::string make_page_cache_path(vfs::KernelInodeId node_id) const;
+  Status run_on_page_cache(vfs::KernelInodeId node_id, const BarrierCommand& command, const CallContext& context)
+      EXCLUDES(mutex_);
   Status run_request(vfs::KernelInodeId node_id, const BarrierCommand& command, const std::function<void()>& action,
                      const CallContext& context) EXCLUDES(mutex_);
   Status run_request(Request& request, const std::string& path, const BarrierCommand& command,

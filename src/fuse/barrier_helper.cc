@@ -30,11 +30,15 @@ constexpr size_t kThreadCount = 256;
 constexpr std::string_view kReadAheadKiB = "1024";
 
 std::atomic<int> abort_descriptor = -1;
+std::atomic<int> backing_abort_descriptor = -1;
+
+bool abort_connection(int descriptor) { return descriptor < 0 || write(descriptor, "1", 1) == 1; }
 
 // A daemon thread that is invalidating pages waits for the daemon's other threads. After kill -9 it would wait for
 // ever, and keep the connection open. Aborting the connection releases it.
 [[noreturn]] void abort_connection_and_exit(int = 0) {
-  _exit(abort_descriptor < 0 || write(abort_descriptor, "1", 1) == 1 ? 0 : 1);
+  const bool is_backing_aborted = abort_connection(backing_abort_descriptor);
+  _exit(abort_connection(abort_descriptor) && is_backing_aborted ? 0 : 1);
 }
 
 // The kernel's default of 128 KiB limits the speed of mappings (journal/read-ahead.md). Only root may raise it.
@@ -78,7 +82,12 @@ bool wait_for_request(const File& death_notifications) {
   std::signal(SIGTERM, abort_connection_and_exit);
   const KeptConnection connection{*std::move(keeper_device), std::move(files[kRecoveryTableFile])};
   DyingDaemon daemon{std::move(files[kDaemonDevice]), std::move(files[kRequestHeaderFile]), STDIN_FILENO};
+  if (files.size() > kBackingMountRoot) {
+    daemon.backing_device = std::move(files[kBackingMountDevice]);
+    daemon.backing_request_headers = std::move(files[kBackingHeaderFile]);
+  }
   if (!keep_connection(connection, std::move(daemon), device_number, invalidation_thread)) abort_connection_and_exit();
+  abort_connection(backing_abort_descriptor);  // The next daemon makes its own.
   _exit(0);
 }
 
@@ -101,9 +110,15 @@ int run_barrier_helper() {
   const Status started = check_threads_started();
   std::ignore = send_local_message(daemon_socket, started ? kHelperStartedMessage : started.error().message);
   auto connection = receive_local_message(daemon_socket, {Deadline::max()});
-  if (!connection || connection->files.size() < kHandoverSocket) return 1;
+  if (!connection || connection->files.size() <= kRecoveryTableFile) return 1;
   std::vector<File>& files = connection->files;
   const dev_t device_number = std::stoull(connection->text);
+  const dev_t backing_device_number = std::stoull(connection->text.substr(connection->text.find(' ')));
+  const int backing_root = backing_device_number != 0 ? files.at(kBackingMountRoot).descriptor() : -1;
+  if (backing_device_number != 0) {
+    backing_abort_descriptor = open_abort_file(backing_device_number);
+    raise_kernel_read_ahead(backing_device_number);
+  }
   Result<File> keeper_device = clone_fuse_device(files[kDaemonDevice].descriptor());
   if (!keeper_device) {
     std::cerr << "bind mounts will not survive a crash of the mount: " << keeper_device.error().message << '\n';
@@ -114,17 +129,17 @@ int run_barrier_helper() {
   raise_kernel_read_ahead(device_number);
   std::ignore = send_local_message(daemon_socket, kHelperStartedMessage);
 
-  if (files.size() > kHandoverSocket) {
+  if (files.size() > 1 + (backing_device_number != 0 ? kBackingMountRoot : kRecoveryTableFile)) {
     const bool is_owner = receive_local_message(daemon_socket, {Deadline::max()}).has_value();
-    if (!is_owner && !is_abandoned_handover_committed(files[kHandoverSocket])) return 0;
+    if (!is_owner && !is_abandoned_handover_committed(files.back())) return 0;
     files.pop_back();
   }
 
   BarrierRequest request{};
   while (wait_for_request(death_notifications)) {
     if (!receive_request(request)) abort_connection_and_exit();  // The daemon stops in order.
-    (request.command.holds_inode_lock ? lock_holder_pool : pool).submit([request] {
-      run_barrier_operation(request, send_reply);
+    (request.command.holds_inode_lock ? lock_holder_pool : pool).submit([request, backing_root] {
+      run_barrier_operation(request, backing_root, send_reply);
     });
   }
   keep_connection_and_exit(std::move(files), std::move(keeper_device), device_number, invalidation_thread);

@@ -37,8 +37,8 @@ int open_and_close(const char* path) { return File(open(path, O_RDONLY | O_CLOEX
 
 // The kernel ignores a reply that a write or an invalidation has overtaken, so this compares the size that it has kept.
 // If that differs every time, writes keep extending the file, and each of them sets the size.
-int refresh_size(const char* path) {
-  const File file(open(path, O_PATH | O_CLOEXEC));
+int refresh_size(int backing_root, const char* path) {
+  const File file(openat(backing_root, path, O_PATH | O_CLOEXEC));
   if (file.descriptor() < 0) return errno;
   for (int count = 0; count < kMaxRefreshCount; ++count) {
     struct statx replied{};
@@ -50,6 +50,12 @@ int refresh_size(const char* path) {
     if (cached.stx_size == replied.stx_size) break;
   }
   return 0;
+}
+
+int check_size(int backing_root, const char* path, uint64_t min_size) {
+  struct statx attributes{};
+  if (statx(backing_root, path, AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) != 0) return errno;
+  return attributes.stx_size >= min_size ? 0 : ERANGE;
 }
 
 // This changes nothing, but sends a SETATTR, whose reply the kernel always applies, under the inode lock.
@@ -157,7 +163,8 @@ int resolve_directory(const char* path) {
 
 }  // namespace
 
-void run_barrier_operation(const BarrierRequest& request, void (&send_reply)(const BarrierRequest&, int)) {
+void run_barrier_operation(const BarrierRequest& request, int backing_root,
+                           void (&send_reply)(const BarrierRequest&, int)) {
   switch (request.command.operation) {
     case BarrierOperation::kSetAttribute:
       return send_reply(request, set_attribute(request.path, request.token));
@@ -168,15 +175,17 @@ void run_barrier_operation(const BarrierRequest& request, void (&send_reply)(con
     case BarrierOperation::kResolveDirectory:
       return send_reply(request, resolve_directory(request.path));
     case BarrierOperation::kRefreshSize:
-      return send_reply(request, refresh_size(request.path));
+      return send_reply(request, refresh_size(backing_root, request.path));
+    case BarrierOperation::kCheckSize:
+      return send_reply(request, check_size(backing_root, request.path, request.command.min_size));
     case BarrierOperation::kReplaceSize:
       return send_reply(request, replace_size(request.path));
     case BarrierOperation::kRefreshSizeAfterWrite:
       set_attribute(request.path, "");  // The mount refuses it, once the kernel has the inode lock.
-      return send_reply(request, refresh_size(request.path));
+      return send_reply(request, refresh_size(backing_root, request.path));
     case BarrierOperation::kWriteBackFaultingPages: {
       // Without O_NONBLOCK, the open would wait for the caller to give up a lease.
-      File file(open(request.path, O_RDONLY | O_CLOEXEC | O_NONBLOCK | kHelperMappingFlag));
+      File file(openat(backing_root, request.path, O_RDONLY | O_CLOEXEC | O_NONBLOCK | kHelperMappingFlag));
       const int error_number = file.descriptor() < 0 ? errno : write_back_ranges_in_child(file, request.command);
       // An open file would fail an unmount or an F_SETLEASE that follows the reply.
       if (!request.command.holds_inode_lock || !request.command.has_locking_close) file = {};

@@ -5,6 +5,7 @@
 namespace sparsefs::fuse {
 
 // Makes the system calls of `request` in the barrier helper, and calls `send_reply` once, with an error number or 0.
-void run_barrier_operation(const BarrierRequest& request, void (&send_reply)(const BarrierRequest&, int));
+void run_barrier_operation(const BarrierRequest& request, int backing_root,
+                           void (&send_reply)(const BarrierRequest&, int));
 
 }  // namespace sparsefs::fuse

@@ -15,16 +15,24 @@ namespace sparsefs::fuse {
 //
 //   daemon                                                  helper
 //                                                      <-   kHelperStartedMessage, or an error
-//   the device number, with each HelperFile            ->
+//   the two device numbers, with each HelperFile       ->
 //                                                      <-   kHelperStartedMessage
-//   kHelperOwnerMessage, if it sent a kHandoverSocket  ->
+//   kHelperOwnerMessage, if it sent a handover socket  ->
 inline constexpr std::string_view kHelperStartedMessage = "started";
 inline constexpr std::string_view kHelperOwnerMessage = "owner";
 
-// The last is present while the daemon takes the mount over.
-enum HelperFile : size_t { kDaemonDevice, kRequestHeaderFile, kRecoveryTableFile, kHandoverSocket };
+// The last three are present unless the device number of the backing mount is 0. The socket to the old process follows
+// while the daemon takes the mount over.
+enum HelperFile : size_t {
+  kDaemonDevice,
+  kRequestHeaderFile,
+  kRecoveryTableFile,
+  kBackingMountDevice,
+  kBackingHeaderFile,
+  kBackingMountRoot
+};
 
-// With this flag, an open by the helper gets a page-cache handle, whose mmap() drops no page.
+// With this flag, the close of a file that the helper has opened waits for no writeback.
 inline constexpr int kHelperMappingFlag = O_DIRECT;
 
 enum class BarrierOperation : uint8_t {
@@ -35,11 +43,13 @@ enum class BarrierOperation : uint8_t {
   kWriteBackFaultingPages,
   kResolveDirectory,
   kReplaceSize,
+  kCheckSize,  // Fails with ERANGE if the kernel's size is below `min_size`.
 };
 
 struct BarrierCommand {
   BarrierOperation operation = BarrierOperation::kSetAttribute;
   bool holds_inode_lock = false;  // The daemon's caller may hold the kernel's inode lock.
+  uint64_t min_size = 0;
   // The rest belongs to kWriteBackFaultingPages.
   bool has_early_writeback_end = false;  // The kernel ends the writeback of a page before the mount has replied.
   bool has_locking_close = false;        // Every close takes the inode lock.
@@ -47,7 +57,7 @@ struct BarrierCommand {
   std::array<ByteRange, 256> ranges{};
 };
 
-// `path` is the alias of a file, or the path of a directory.
+// `path` is the alias of a file, or the path of a directory. A relative one names a file of the backing mount.
 struct BarrierRequest {
   char token[33];
   BarrierCommand command;

@@ -15,15 +15,15 @@
 namespace sparsefs::fuse {
 namespace {
 
-// The device in the recovery table of a daemon. Only its threads that have not exited still show descriptors.
-std::optional<dev_t> find_served_device(procfs::TaskId pid) {
+// The connection in the recovery table of a daemon. Only its threads that have not exited still show descriptors.
+std::optional<ConnectionState> find_served_connection(procfs::TaskId pid) {
   const std::string table_name = std::format("/memfd:{} (deleted)", RecoveryTable::kFileLabel);
   for (const procfs::TaskId thread_id : procfs::list_threads(pid).value_or(std::vector<procfs::TaskId>{})) {
     for (const int descriptor : procfs::list_descriptors(thread_id).value_or(std::vector<int>{})) {
       if (procfs::read_link(thread_id, std::format("fd/{}", descriptor)).value_or("") != table_name) continue;
       const auto contents = File::open(std::format("/proc/{}/fd/{}", thread_id, descriptor), O_RDONLY)
                                 .and_then(RecoveryTable::read_contents);
-      if (contents) return contents->connection.identity.device;
+      if (contents) return contents->connection;
     }
   }
   return std::nullopt;
@@ -58,10 +58,14 @@ Status abort_abandoned_connection(const MountOptions& options, const std::stop_t
   const auto pid = static_cast<procfs::TaskId>(TRY(get_peer_credentials(*socket)).pid);
   const Result<procfs::TaskStatus> status = procfs::read_status(pid);
   if (!status || !status->is_zombie || TRY(wait_for_daemon_exit(pid, stop_token))) return {};
-  const std::optional<dev_t> device = find_served_device(pid);
-  if (!device || device != get_device(options.mountpoint)) return {};
+  const std::optional<ConnectionState> connection = find_served_connection(pid);
+  if (!connection) return {};
+  // The daemon's descriptors keep that device number from being reused.
+  if (connection->backing_device != 0)
+    std::ignore = write(File(open_abort_file(connection->backing_device)).descriptor(), "1", 1);
+  if (connection->identity.device != get_device(options.mountpoint)) return {};
   spdlog::warn("aborting the connection of process {}, which was killed and cannot exit", pid);
-  if (write(File(open_abort_file(*device)).descriptor(), "1", 1) != 1) {
+  if (write(File(open_abort_file(connection->identity.device)).descriptor(), "1", 1) != 1) {
     return make_error(ErrorCode::kIo,
                       "cannot abort the connection of killed process {}: run `umount --force {}` as root", pid,
                       options.mountpoint.string());

@@ -73,26 +73,41 @@ void refuse_request(const File& device, const fuse_in_header& header, RefusalSta
 }
 
 // Returns false once the connection has ended.
-bool refuse_next_request(const KeptConnection& connection, std::vector<uint8_t>& buffer, RefusalState& state) {
-  const File& device = connection.device;
+bool refuse_next_request(const File& device, const File& recovery_table, std::vector<uint8_t>& buffer,
+                         RefusalState& state) {
   const ssize_t length = read(device.descriptor(), buffer.data(), buffer.size());
   if (length < 0) return errno == EAGAIN || errno == EINTR || errno == ENOENT;
   const auto owner_id = decode_whole_file_unlock(buffer);
   if (owner_id && state.unlocked_owner_ids.size() < kMaxUnlockedOwnerCount &&
       state.unlocked_owner_ids.insert(*owner_id).second) {
     // After a failure, the lost lock lasts until the close.
-    std::ignore = RecoveryTable::add_unlocked_owner(connection.recovery_table, *owner_id);
+    std::ignore = RecoveryTable::add_unlocked_owner(recovery_table, *owner_id);
   }
   refuse_request(device, decode_header(buffer), state);
   return true;
 }
 
-// A daemon thread that invalidates pages waits for such requests, and keeps the daemon from exiting. And if its device
-// were closed, the kernel would abort them, which for a LOOKUP detaches mounts.
-void refuse_daemon_requests(const DyingDaemon& daemon, RefusalState& state) {
-  const auto headers = RequestHeaderTable::read_headers(daemon.request_headers);
+// A daemon thread that invalidates pages, or is inside the backing mount, waits for such requests, and keeps the daemon
+// from exiting. And if its device were closed, the kernel would abort them, which for a LOOKUP detaches mounts.
+void refuse_recorded_requests(const File& device, const File& request_headers, RefusalState& state) {
+  if (device.descriptor() < 0) return;
+  const auto headers = RequestHeaderTable::read_headers(request_headers);
   if (!headers) return state.clean_node_ids.clear();
-  for (const fuse_in_header& header : *headers) refuse_request(daemon.device, header, state);
+  for (const fuse_in_header& header : *headers) refuse_request(device, header, state);
+}
+
+// The result becomes true once the pages of `node_ids` are dropped on each of `descriptors` that is open. That waits
+// for requests which the calling thread must answer.
+std::shared_ptr<std::atomic<bool>> start_invalidation(ReservedThread& thread, std::array<int, 2> descriptors,
+                                                      std::set<uint64_t> node_ids) {
+  const auto has_dropped_pages = std::make_shared<std::atomic<bool>>(false);
+  thread.start_task([descriptors, has_dropped_pages, node_ids = std::move(node_ids)](const std::stop_token&) {
+    for (const int descriptor : descriptors) {
+      for (const uint64_t node_id : node_ids) invalidate_inode(descriptor, node_id, 0);
+    }
+    *has_dropped_pages = true;
+  });
+  return has_dropped_pages;
 }
 
 Status send_connection(const File& listener, const KeptConnection& connection) {
@@ -114,6 +129,8 @@ bool keep_connection(const KeptConnection& connection, DyingDaemon daemon, dev_t
   const Result<File> listener = open_keeper_listener(device_number);
   auto contents = RecoveryTable::read_contents(connection.recovery_table);
   if (!listener || !contents || fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) return false;
+  const int backing_descriptor = daemon.backing_device.descriptor();
+  if (backing_descriptor >= 0 && fcntl(backing_descriptor, F_SETFL, O_NONBLOCK) != 0) return false;
 
   invalidate_inode(descriptor, FUSE_ROOT_ID, kAttributesOnly);
   for (const auto& [node_id, directory] : contents->directories) invalidate_inode(descriptor, node_id, kAttributesOnly);
@@ -122,34 +139,33 @@ bool keep_connection(const KeptConnection& connection, DyingDaemon daemon, dev_t
     state.clean_node_ids.insert(vfs::remove_generation(node_id));
   if (contents->is_discard_log_incomplete) state.clean_node_ids.clear();
 
-  // An invalidation waits for requests that this thread answers. The process exits when this function returns.
-  const auto has_dropped_pages = std::make_shared<std::atomic<bool>>(false);
-  invalidation_thread.start_task(
-      [descriptor, has_dropped_pages, node_ids = std::move(contents->written_node_ids)](const std::stop_token&) {
-        for (const uint64_t node_id : node_ids) invalidate_inode(descriptor, node_id, 0);
-        *has_dropped_pages = true;
-      });
+  const auto has_dropped_pages =
+      start_invalidation(invalidation_thread, {descriptor, backing_descriptor}, std::move(contents->written_node_ids));
 
   const auto start_time = SteadyClock::now();
   std::vector<uint8_t> buffer(2 * kMiB);
   while (true) {
     const bool has_daemon_exited = has_peer_closed(daemon.socket);
     if (daemon.device.descriptor() >= 0) {
-      refuse_daemon_requests(daemon, state);
+      refuse_recorded_requests(daemon.device, daemon.request_headers, state);
+      refuse_recorded_requests(daemon.backing_device, daemon.backing_request_headers, state);
       if (has_daemon_exited) daemon.device = File();
       if (!has_daemon_exited && SteadyClock::now() - start_time > kDaemonExitTimeout) return false;
     }
     const bool is_ready = has_daemon_exited && *has_dropped_pages;
-    std::array<pollfd, 2> events{{{descriptor, POLLIN}, {is_ready ? listener->descriptor() : -1, POLLIN}}};
+    std::array<pollfd, 3> events{
+        {{descriptor, POLLIN}, {is_ready ? listener->descriptor() : -1, POLLIN}, {backing_descriptor, POLLIN}}};
     const bool has_clean_nodes = !state.clean_node_ids.empty();
     const int ready_timeout = has_clean_nodes ? 0 : -1;
     const bool has_polled = poll(events.data(), events.size(), is_ready ? ready_timeout : kPollMilliseconds) >= 0;
     // Before Linux 6.16, an invalidation does not wait for earlier writeback, which may still be queued.
-    if (is_ready && has_clean_nodes && has_polled && events[0].revents == 0) {
+    if (is_ready && has_clean_nodes && has_polled && events[0].revents == 0 && events[2].revents == 0) {
       // After a failure, the files count as having lost stores.
       std::ignore = RecoveryTable::add_clean_nodes(connection.recovery_table, std::exchange(state.clean_node_ids, {}));
     }
-    if (events[0].revents != 0 && !refuse_next_request(connection, buffer, state)) return false;
+    const File& table = connection.recovery_table;
+    if (events[0].revents != 0 && !refuse_next_request(connection.device, table, buffer, state)) return false;
+    if (events[2].revents != 0 && !refuse_next_request(daemon.backing_device, table, buffer, state)) return false;
     if (events[1].revents != 0 && send_connection(*listener, connection)) return true;
   }
 }

@@ -24,6 +24,9 @@ struct DyingDaemon {
   File device;           // A duplicate of the daemon's, with the requests that it had read.
   File request_headers;  // Its RequestHeaderTable.
   int socket = -1;       // Its exit closes the other end.
+  // The same two of its backing mount, if it has one.
+  File backing_device;
+  File backing_request_headers;
 };
 
 // For the helper, once the daemon is dying. Fails every request, because even SIGKILL does not end a caller's wait for

@@ -31,6 +31,8 @@ struct ConnectionState {
   // libfuse serves a connection only after INIT, so each process replays it.
   std::string init_request;
   std::string negotiated_features;
+  uint64_t backing_device = 0;  // The st_dev of the backing mount, or 0 if there is none.
+  std::string backing_features;
   uint64_t process_number = 0;  // How many processes have served it before.
   // Lower node IDs are those of a process that crashed. Only the root and `restored_node_ids` are still valid.
   uint64_t first_node_id = 0;

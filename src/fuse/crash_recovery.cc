@@ -121,7 +121,9 @@ Result<std::unique_ptr<KernelSession>> resume_crashed_mount(Server& server, cons
     return make_error(ErrorCode::kTooLarge, "the connection has no node IDs left");
   }
 
-  auto session = TRY(KernelSession::adopt(server, std::move(connection), kept.device, mountpoint));
+  auto session = TRY(KernelSession::adopt(server, std::move(connection), kept.device, std::nullopt,
+                                          AdoptionKind::kAfterCrash, mountpoint));
+  for (const int32_t backing_id : contents.backing_ids) unregister_backing_file(kept.device.descriptor(), backing_id);
   server.handles.inherit_handles(server.connection.process_number, {});
   server.filesystem.get_committer().get_discards().resolve_crashed_mappings(contents.clean_node_ids);
   for (const vfs::LockOwnerId owner_id : contents.unlocked_owner_ids)

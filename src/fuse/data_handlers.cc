@@ -11,33 +11,69 @@ vfs::IoPath decode_io_path(const fuse_file_info& info) {
   return info.lock_owner != 0 ? vfs::IoPath::kDirect : vfs::IoPath::kPageCache;
 }
 
-Status handle_read(Server& server, fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
-  if (info->fh == kHelperHandle) return make_error(ErrorCode::kUnsupported, "the barrier helper reads no page");
-  const ByteRange range{static_cast<uint64_t>(offset), size};
+Status reply_with_range(Server& server, fuse_req_t request, ByteRange range, vfs::IoPath path, fuse_file_info* info) {
   std::optional<KernelNotifier::BackgroundRequest> background_request;
-  if (decode_io_path(*info) == vfs::IoPath::kPageCache) background_request.emplace(server.notifier);
-  const Buffer bytes =
-      TRY(server.filesystem.read_range(get_handle(info), range, decode_io_path(*info), get_caller(request, info)));
+  if (path != vfs::IoPath::kDirect) background_request.emplace(server.notifier);
+  const Buffer bytes = TRY(server.filesystem.read_range(get_handle(info), range, path, get_caller(request, info)));
   fuse_reply_buf(request, reinterpret_cast<const char*>(bytes.data()), bytes.size());
   return {};
 }
 
-Status handle_write(Server& server, fuse_req_t request, fuse_ino_t, const char* data, size_t size, off_t offset,
+Status handle_read(Server& server, fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
+  if (info->fh == kHelperHandle) return make_error(ErrorCode::kUnsupported, "the barrier helper reads no page");
+  return reply_with_range(server, request, {static_cast<uint64_t>(offset), size}, decode_io_path(*info), info);
+}
+
+Status handle_outer_read(Server& server, fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
+                         fuse_file_info* info) {
+  const ByteRange range{static_cast<uint64_t>(offset), size};
+  if (server.notifier.get_backing_files() == nullptr || decode_io_path(*info) == vfs::IoPath::kDirect) {
+    return handle_read(server, request, node_id, size, offset, info);
+  }
+  // Only read-ahead advice fills outer pages through such a handle, and nothing would read them. The read still
+  // fills the block cache.
+  if (get_handle(info).get_mode() == vfs::HandleMode::kPageCache) {
+    const KernelNotifier::BackgroundRequest background_request(server.notifier);
+    TRY(server.filesystem.get_data_path().read_range(get_handle(info), range, vfs::IoPath::kOuterCache,
+                                                     get_caller(request, info)));
+    return reply_errno(request, EOPNOTSUPP);
+  }
+  server.notifier.get_backing_files()->record_outer_pages(node_id);
+  return reply_with_range(server, request, range, vfs::IoPath::kOuterCache, info);
+}
+
+Status handle_write(Server& server, fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size, off_t offset,
                     fuse_file_info* info) {
   Buffer payload = take_write_payload();
   CHECK(payload.empty() || payload.size() == size);
+  if (info->fh == kHelperHandle) {  // The file has the bytes of BackingCache::write_pages() already.
+    fuse_reply_write(request, size);
+    return {};
+  }
+  const ByteRange range{static_cast<uint64_t>(offset), size};
+  const vfs::IoPath path = decode_io_path(*info);
   overlay::DeferredWork work_after_reply;
-  vfs::WriteRequest write{.offset = static_cast<uint64_t>(offset),
+  vfs::WriteRequest write{.offset = range.offset,
                           .bytes = payload.empty() ? as_byte_span({data, size}) : payload.span(),
-                          .path = decode_io_path(*info),
+                          .path = path,
                           .flags = info->flags,
                           .buffer = std::move(payload),
                           .work_after_reply = &work_after_reply};
   std::optional<KernelNotifier::BackgroundRequest> background_request;
-  if (write.path == vfs::IoPath::kWriteback) background_request.emplace(server.notifier);
-  TRY(server.filesystem.get_data_path().write_range(get_handle(info), std::move(write), get_caller(request, info)));
+  if (path == vfs::IoPath::kWriteback) background_request.emplace(server.notifier);
+  const bool is_outer_write = path == vfs::IoPath::kDirect && get_handle(info).get_mode() == vfs::HandleMode::kDirect;
+  vfs::Caller caller = get_caller(request, info);
+  // The kernel writes to a backing file with this process's credentials.
+  if (server.notifier.get_backing_files() != nullptr && !is_outer_write && path != vfs::IoPath::kWriteback) {
+    caller.uid = get_handle(info).get_opener().uid;
+    caller.gid = get_handle(info).get_opener().gid;
+  }
+  TRY(server.filesystem.get_data_path().write_range(get_handle(info), std::move(write), caller));
+  if (is_outer_write) server.notifier.invalidate_outer_pages(node_id, range);
   record_write_reply();
   fuse_reply_write(request, size);
+  // The read of an outer page may wait for a write of the backing mount.
+  if (!is_outer_write) server.notifier.invalidate_outer_pages(node_id, range);
   return {};
 }
 
@@ -81,11 +117,16 @@ void handle_retrieval_result(fuse_req_t request, void* cookie, fuse_ino_t node_i
 
 }  // namespace
 
-void register_data_handlers(fuse_lowlevel_ops& operations) {
+void register_page_handlers(fuse_lowlevel_ops& operations) {
   operations.read = dispatch<handle_read>;
   operations.write = dispatch<handle_write>;
-  operations.fallocate = dispatch<handle_fallocate>;
   operations.retrieve_reply = handle_retrieval_result;
+}
+
+void register_data_handlers(fuse_lowlevel_ops& operations) {
+  register_page_handlers(operations);
+  operations.read = dispatch<handle_outer_read>;
+  operations.fallocate = dispatch<handle_fallocate>;
   operations.lseek = dispatch<handle_lseek>;
   operations.copy_file_range = dispatch<handle_copy_file_range>;
 }

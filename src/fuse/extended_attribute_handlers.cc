@@ -61,9 +61,19 @@ Status handle_removexattr(Server& server, fuse_req_t request, fuse_ino_t node_id
   return change_extended_attribute(server, request, node_id, {.name = name, .requires_present = true});
 }
 
+// A passthrough write holds the outer inode lock while it waits for the backing one, whose holder may wait for a
+// barrier. If the file seems to have capabilities, that write first removes them with a SETATTR, which WriteGate takes
+// for the barrier. getxattr(2) goes on to ask for the value, and is refused (journal/stacked-mounts.md).
+bool should_report_capabilities(Server& server, fuse_ino_t node_id, std::string_view name, size_t size) {
+  if (server.notifier.get_backing_files() == nullptr || size != 0 || name != "security.capability") return false;
+  const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_node(node_id);
+  return node->get_write_gate().may_have_partial_write() && has_passthrough_writer(server, *node);
+}
+
 // Each write through the page cache asks for security.capability, so other namespaces are refused before any lock or
 // request. EOPNOTSUPP also stops `ls -l` from asking for the ACL of each file (journal/small-operations.md).
 Status handle_getxattr(Server& server, fuse_req_t request, fuse_ino_t node_id, const char* name, size_t size) {
+  if (should_report_capabilities(server, node_id, name, size)) return reply_bytes(request, "1", size);
   if (!std::string_view(name).starts_with(metadata::kUserAttributePrefix)) return reply_errno(request, EOPNOTSUPP);
   const metadata::ExtendedAttributes attributes = TRY(get_extended_attributes(server, request, node_id));
   const auto attribute = attributes.find(name);

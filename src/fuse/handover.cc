@@ -32,8 +32,8 @@ constexpr Duration kDrainPollInterval{1};
 constexpr Duration kMinRoundTime{500};
 constexpr Duration kMaxRoundTime{5000};
 
-// The descriptors that accompany the state.
-enum TransferredFile : size_t { kDevice, kMountState, kRecoveryTable, kTransferredFileCount };
+// The descriptors that accompany the state. The last two are present only with a backing mount.
+enum TransferredFile : size_t { kDevice, kMountState, kRecoveryTable, kBackingDevice, kBackingRoot };
 
 std::filesystem::path get_socket_path(const std::filesystem::path& data_directory) {
   return data_directory / "handover.socket";
@@ -73,7 +73,7 @@ Result<LocalMessage> request_state(const File& socket, const std::stop_token& st
   TRY(send_local_message(socket, kTransferRequest));
   // The old process has the timeout.
   LocalMessage reply = TRY(receive_local_message(socket, {.deadline = Deadline::max(), .stop_token = stop_token}));
-  if (reply.text == kStateVersion && reply.files.size() == kTransferredFileCount) return reply;
+  if (reply.text == kStateVersion && reply.files.size() > kRecoveryTable) return reply;
   return make_error(ErrorCode::kUnavailable, "{}", reply.text);
 }
 
@@ -81,7 +81,11 @@ Result<std::unique_ptr<KernelSession>> load_mount(Server& server, vfs::StateTran
                                                   const std::vector<File>& files, MountState state,
                                                   const std::filesystem::path& mountpoint) {
   TRY(check_same_identity(state.connection.identity, server.connection.identity));
-  auto session = TRY(KernelSession::adopt(server, std::move(state.connection), files[kDevice], mountpoint));
+  std::optional<InheritedBackingMount> backing;
+  if (files.size() > kBackingRoot)
+    backing.emplace(files[kBackingDevice], files[kBackingRoot], std::move(state.backing));
+  auto session = TRY(KernelSession::adopt(server, std::move(state.connection), files[kDevice], std::move(backing),
+                                          AdoptionKind::kHandover, mountpoint));
   server.handles.inherit_handles(
       server.connection.process_number,
       TRY(transfer.load_state(state.filesystem, {make_deadline(kRegistrationCheckTimeout)})));
@@ -89,6 +93,10 @@ Result<std::unique_ptr<KernelSession>> load_mount(Server& server, vfs::StateTran
   for (const auto& [node_id, directory] : recovery.directories) server.recovery_table.set_directory(node_id, directory);
   for (const auto& [node_id, file] : recovery.files) server.recovery_table.set_file(node_id, file);
   server.workers.add_inherited_requests(std::move(state.unanswered_requests));
+  for (const int32_t backing_id : recovery.backing_ids) server.recovery_table.add_backing_id(backing_id);
+  if (BackingMount* const mount = session->get_backing_mount()) {
+    mount->get_workers().add_inherited_requests(std::move(state.unanswered_backing_requests));
+  }
   return session;
 }
 
@@ -193,17 +201,25 @@ Status HandoverServer::hand_over(const File& client, const std::stop_token& stop
   const auto start_time = SteadyClock::now();
   TRY(drain_mount(client, stop_token));
   const auto freeze_time = SteadyClock::now();
-  std::vector<std::string> requests = TRY(server_.gate.freeze());
-  vfs::SavedFilesystem filesystem =
+  server_.gate.freeze();
+  MountState mount_state{.connection = server_.connection, .freeze_time = freeze_time};
+  mount_state.unanswered_requests = TRY(server_.gate.list_unanswered_requests(server_.workers));
+  mount_state.filesystem =
       TRY(transfer_.save_state(server_.handles.list_handles(), {make_deadline(kRegistrationCheckTimeout)}));
-  const std::string state = TRY(encode_mount_state({.connection = server_.connection,
-                                                    .unanswered_requests = std::move(requests),
-                                                    .freeze_time = freeze_time,
-                                                    .filesystem = std::move(filesystem)}));
+  BackingMount* const backing = session_.get_backing_mount();
+  if (backing != nullptr) {
+    mount_state.backing = server_.notifier.get_backing_files()->get_state();
+    mount_state.unanswered_backing_requests = TRY(server_.gate.list_unanswered_requests(backing->get_workers()));
+  }
+  const std::string state = TRY(encode_mount_state(std::move(mount_state)));
   const File state_file = TRY(write_memory_file(state));
-  TRY(send_local_message(
-      client, kStateVersion,
-      {session_.get_descriptor(), state_file.descriptor(), server_.recovery_table.get_file().descriptor()}));
+  std::vector<int> descriptors{session_.get_descriptor(), state_file.descriptor(),
+                               server_.recovery_table.get_file().descriptor()};
+  if (backing != nullptr) {
+    descriptors.push_back(backing->get_channel().get_descriptor());
+    descriptors.push_back(server_.notifier.get_backing_files()->get_root().descriptor());
+  }
+  TRY(send_local_message(client, kStateVersion, descriptors));
 
   const Duration load_timeout = kMessageTimeout + Duration(state.size() / kMinLoadedBytesPerMillisecond);
   const LocalMessage reply =

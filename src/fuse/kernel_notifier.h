@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include "base/metrics.h"
+#include "fuse/backing_file_table.h"
 #include "fuse/page_retriever.h"
 #include "fuse/writeback_tracker.h"
 #include "vfs/kernel.h"
@@ -34,19 +35,40 @@ class KernelNotifier final : public vfs::KernelCache {
     session_ = session;
     device_ = device;
   }
+  void set_backing_mount(fuse_session* session, std::unique_ptr<BackingFileTable> files) {
+    backing_session_ = session;
+    backing_files_ = std::move(files);
+  }
   void enable_direct_mappings() { supports_direct_mappings_ = true; }
   void record_early_writeback_end() { has_early_writeback_end_ = true; }
+
+  bool has_early_writeback_end() const { return has_early_writeback_end_; }
+  // Null without a backing mount.
+  BackingFileTable* get_backing_files() { return backing_files_.get(); }
+  vfs::BackingCache* get_backing_cache() override { return backing_files_.get(); }
+  void invalidate_backing_attributes(vfs::KernelInodeId id) {
+    fuse_lowlevel_notify_inval_inode(backing_session_, id, -1, 0);
+  }
+  // Frees the backing inode and the pages of a node that no longer exists.
+  void evict_backing_file(vfs::KernelInodeId id) {
+    const std::string name = std::to_string(id);
+    fuse_lowlevel_notify_inval_entry(backing_session_, FUSE_ROOT_ID, name.c_str(), name.size());
+  }
+  // See BackingFileTable::record_outer_pages().
+  void invalidate_outer_pages(vfs::KernelInodeId id, ByteRange range) {
+    if (backing_files_ && backing_files_->may_have_outer_pages(id)) invalidate_range(session_, id, range);
+  }
 
   Status store_pages(vfs::KernelInodeId id, uint64_t offset, const Buffer& bytes) override {
     // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): a memory buffer has no fuse_buf_flags.
     fuse_bufvec buffers{.count = 1, .buf = {{.size = bytes.size(), .mem = bytes.data()}}};
     const int result =
-        fuse_lowlevel_notify_store(session_, id, static_cast<off_t>(offset), &buffers, FUSE_BUF_NO_SPLICE);
+        fuse_lowlevel_notify_store(get_page_session(), id, static_cast<off_t>(offset), &buffers, FUSE_BUF_NO_SPLICE);
     if (result == 0) return {};
     return make_error(ErrorCode::kIo, "FUSE_NOTIFY_STORE failed with error number {}", -result);
   }
   Result<Buffer> retrieve_pages(vfs::KernelInodeId id, ByteRange range, const CallContext& context) override {
-    return retriever_.retrieve_pages(session_, id, range, context);
+    return retriever_.retrieve_pages(get_page_session(), id, range, context);
   }
   Status wait_for_writebacks(vfs::KernelInode& node, const CallContext& context) override {
     if (!has_early_writeback_end_) return {};
@@ -65,10 +87,18 @@ class KernelNotifier final : public vfs::KernelCache {
     fuse_lowlevel_notify_inval_inode(session_, id, -1, 0);
   }
   void send_page_invalidation(vfs::KernelInodeId id, ByteRange range) override {
-    fuse_lowlevel_notify_inval_inode(session_, id, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
+    invalidate_range(get_page_session(), id, range);
+    if (backing_files_) send_attribute_invalidation(id);
+    invalidate_outer_pages(id, range);
   }
+  static void invalidate_range(fuse_session* session, vfs::KernelInodeId id, ByteRange range) {
+    fuse_lowlevel_notify_inval_inode(session, id, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
+  }
+  fuse_session* get_page_session() const { return backing_files_ ? backing_session_ : session_; }
 
   fuse_session* session_ = nullptr;
+  fuse_session* backing_session_ = nullptr;
+  std::unique_ptr<BackingFileTable> backing_files_;
   dev_t device_ = 0;
   PageRetriever retriever_;
   prometheus::Gauge& background_count_ = get_gauge("background_requests", "Page reads and writebacks being served");

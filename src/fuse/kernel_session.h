@@ -1,7 +1,7 @@
 #pragma once
 
+#include "fuse/backing_mount.h"
 #include "fuse/mount.h"
-#include "fuse/request.h"
 
 namespace sparsefs::fuse {
 
@@ -11,15 +11,18 @@ std::optional<dev_t> get_device(const std::filesystem::path& mountpoint);
 // Whether `mountpoint` has a mount whose daemon has died.
 bool has_stale_mount(const std::filesystem::path& mountpoint);
 
-// The mount and the threads that serve its requests.
+enum class AdoptionKind { kHandover, kAfterCrash };
+
+// The mount, its backing mount if it has one, and the threads that serve their requests.
 class KernelSession {
  public:
   // Both complete `server.connection`, and create its recovery table. This one first detaches any stale mount, and
   // refuses a mountpoint that is not empty.
   static Result<std::unique_ptr<KernelSession>> mount(Server& server, const std::filesystem::path& mountpoint);
-  // For a connection that another process has served. Sends nothing to the kernel.
+  // For a connection that another process has served. Sends nothing to it. After a crash it gets a new backing mount.
   static Result<std::unique_ptr<KernelSession>> adopt(Server& server, ConnectionState connection, const File& device,
-                                                      const std::filesystem::path& mountpoint);
+                                                      std::optional<InheritedBackingMount> inherited_backing,
+                                                      AdoptionKind kind, const std::filesystem::path& mountpoint);
   // If it is serving: unmounts, also while files are open, and waits for the handlers, which must have been told to
   // stop.
   ~KernelSession();
@@ -27,21 +30,23 @@ class KernelSession {
   // Gives the helper what it needs to keep the connection after a crash. See Barrier::send_connection().
   Status share_connection(const File* handover_socket = nullptr);
   void start_serving();
-  int get_descriptor() const { return fuse_session_fd(session_); }
+  int get_descriptor() const { return channel_->get_descriptor(); }
+  // Null if there is none.
+  BackingMount* get_backing_mount() { return backing_.get(); }
 
  private:
-  KernelSession(Server& server, fuse_session* session, std::filesystem::path mountpoint)
-      : server_(server), session_(session), mountpoint_(std::move(mountpoint)) {}
+  KernelSession(Server& server, std::unique_ptr<Channel> channel, std::filesystem::path mountpoint)
+      : server_(server), channel_(std::move(channel)), mountpoint_(std::move(mountpoint)) {}
 
   static Result<std::unique_ptr<KernelSession>> create(Server& server, const std::filesystem::path& mountpoint);
-  // Has libfuse process `init_request`, and returns its reply unsent. `device` is a duplicate of get_descriptor().
-  Result<std::string> initialize(const File& device, std::string init_request);
-  // A WorkerPool::ServeFunction.
-  bool serve_request(MutableByteSpan buffer);
+  // If it fails, it logs the reason, and the outer mount has the page cache.
+  void try_enable_backing(Result<std::unique_ptr<BackingMount>> backing);
+  void finish_initialization();
   void stop_serving();
 
   Server& server_;
-  fuse_session* const session_;
+  const std::unique_ptr<Channel> channel_;
+  std::unique_ptr<BackingMount> backing_;
   const std::filesystem::path mountpoint_;
   bool is_serving_ = false;
 };

@@ -180,7 +180,7 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   Server server{filesystem,
                 barrier,
                 notifier,
-                options.parallel_writes,
+                options.passthrough && !options.read_only,
                 can_allow_mappings(options),
                 {identity},
                 *request_headers,

@@ -16,8 +16,8 @@ struct MountOptions {
   std::string subdirectory;
   bool read_only = false;
   bool allow_other = false;  // On by default for root.
-  // Off, because the kernel's mmap() with MAP_SHARED can deadlock with a parallel write of the same process.
-  bool parallel_writes = false;
+  // Serves the page cache from a second mount, so that the writes to one file are parallel (journal/stacked-mounts.md).
+  bool passthrough = true;
   // For a kernel whose release is in the range of loses_direct_mapping_stores(), but which has the fix.
   bool force_shared_mappings = false;
   Duration io_timeout = std::chrono::minutes(5);

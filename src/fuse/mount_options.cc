@@ -10,16 +10,23 @@
 namespace sparsefs::fuse {
 namespace {
 
-// A configuration of release 0.3.0 may have these keys.
-void ignore_direct_read_keys(ConfigReader& reader) {
+// A configuration of an earlier release may have these keys.
+void ignore_removed_keys(ConfigReader& reader) {
   uint64_t min_size = 0;
   bool applies_to_all_files = false;
   reader.read_byte_size("mount.direct_read_min_size", min_size, 0, format::kMaxFileSize);
   reader.read_boolean("mount.direct_read_all_files", applies_to_all_files);
-  if (min_size == 0 && !applies_to_all_files) return;
-  spdlog::warn(
-      "mount.direct_read_min_size and mount.direct_read_all_files have no effect: remove them, and open a reader with "
-      "O_DIRECT if the writes to its file must stay parallel");
+  if (min_size != 0 || applies_to_all_files) {
+    spdlog::warn("mount.direct_read_min_size and mount.direct_read_all_files have no effect: remove them");
+  }
+  // A present key gives both variables the same value.
+  std::array<bool, 2> values{false, true};
+  for (bool& value : values) reader.read_boolean("mount.parallel_writes", value);
+  if (values[0] == values[1]) {
+    spdlog::warn(
+        "mount.parallel_writes has no effect: remove it. Writes are parallel wherever the kernel permits FUSE "
+        "passthrough");
+  }
 }
 
 void reject_exact_lock_ranges(ConfigReader& reader) {
@@ -45,7 +52,7 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_boolean("mount.read_only", options.read_only);
   reader.read_boolean("mount.allow_other", options.allow_other);
   reader.read_boolean("mount.allow_hidden_writers", options.allow_hidden_writers);
-  reader.read_boolean("mount.parallel_writes", options.parallel_writes);
+  reader.read_boolean("mount.passthrough", options.passthrough);
   reader.read_boolean("mount.force_shared_mappings", options.force_shared_mappings);
   reader.read_duration("mount.io_timeout", options.io_timeout, Duration{100}, hours(24 * 30));
   reader.read_duration("mount.shutdown_timeout", options.shutdown_timeout, Duration{100}, hours(24));
@@ -58,7 +65,7 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_boolean("mount.compression", options.compression);
   reader.read_integer("mount.upload_concurrency", options.upload_concurrency, 1, 1024);
   reader.read_byte_size("mount.write_memory_size", options.write_memory_size, kMiB, 1024 * kGiB);
-  ignore_direct_read_keys(reader);
+  ignore_removed_keys(reader);
   reject_exact_lock_ranges(reader);
   reader.read_boolean("mount.path_prefetch", options.path_prefetch);
   reader.read_integer("mount.prefill_thread_count", options.prefill_thread_count, 0, 16);

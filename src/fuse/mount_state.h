@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/backing_state.h"
 #include "fuse/connection_state.h"
 #include "vfs/handover/saved_filesystem.h"
 
@@ -8,7 +9,7 @@ namespace sparsefs::fuse {
 // Counts the compatible changes of MountState since kStateVersion last changed. One is a new field, whose default suits
 // a mount of the previous release, or a new last enumerator. Any other change of a field's name, type, order or meaning
 // needs a new kStateVersion, and so a cold restart of every mount. tests/unit/fuse/mount_state_test.cc checks both.
-inline constexpr uint32_t kStateRevision = 0;
+inline constexpr uint32_t kStateRevision = 1;
 
 // Everything that a handover passes to the next process, apart from descriptors. It has only values.
 struct MountState {
@@ -17,6 +18,8 @@ struct MountState {
   std::vector<std::string> unanswered_requests;
   SteadyClock::time_point freeze_time;
   vfs::SavedFilesystem filesystem;
+  BackingState backing;
+  std::vector<std::string> unanswered_backing_requests;
 };
 
 Result<std::string> encode_mount_state(MountState state);

@@ -48,8 +48,13 @@ Status handle_forget(Server& server, fuse_req_t request, fuse_ino_t node_id, uin
   // After a crash, the kernel also forgets nodes that this process never had.
   if (vfs::InodeTable& inodes = server.filesystem.get_inodes(); inodes.has_node(node_id)) {
     const vfs::KernelInodePointer node = inodes.get_node(node_id);
+    const uint32_t mode = inodes.get_inode(*node).mode;
     inodes.forget_node(node_id, lookup_count);
     record_forget(server, *node);
+    if (server.notifier.get_backing_files() != nullptr && !inodes.has_node(node_id) && !S_ISDIR(mode)) {
+      if (node->get_page_cache().may_have_cached_pages()) server.workers.begin_blocking_forget();
+      server.notifier.evict_backing_file(node_id);
+    }
   }
   fuse_reply_none(request);
   return {};

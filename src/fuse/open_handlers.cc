@@ -4,18 +4,25 @@
 namespace sparsefs::fuse {
 namespace {
 
-void encode_handle(Server& server, const vfs::FileHandlePointer& handle, fuse_file_info* info) {
+// Releases the handle if it fails.
+Status encode_handle(Server& server, const vfs::FileHandlePointer& handle, const vfs::Caller& caller,
+                     fuse_file_info* info) {
   info->fh = server.handles.add_handle(handle);
   info->direct_io = handle->get_mode() == vfs::HandleMode::kDirect;
-  // An older kernel crashes if two parallel writes meet the writeback of a mapping (journal/older-kernels.md).
-  info->parallel_direct_writes =
-      info->direct_io && server.allows_parallel_writes && server.notifier.supports_direct_mappings();
-  info->keep_cache = true;  // FileOpener has dropped the pages if they were those of another revision.
-}
-
-void destroy_handle(Server& server, const fuse_file_info* info) {
-  server.filesystem.release_handle(get_handle(info));
-  server.handles.remove_handle(info->fh);
+  BackingFileTable* const backing_files = server.notifier.get_backing_files();
+  if (backing_files == nullptr) {
+    info->keep_cache = true;  // FileOpener has dropped the pages if they were those of another revision.
+    return {};
+  }
+  const auto refresh_size = [&] {
+    const CallContext context{make_deadline(server.io_timeout), Priority::kCommit, caller.stop_token};
+    return server.notifier.refresh_backing_size(*handle->get_node(), *handle->get_file(), context);
+  };
+  const Result<int32_t> backing_id = backing_files->add_handle(info->fh, *handle, refresh_size);
+  if (!backing_id) release_kernel_handle(server, info);
+  info->backing_id = TRY(backing_id);
+  info->parallel_direct_writes = info->direct_io;
+  return {};
 }
 
 Status handle_open(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
@@ -23,12 +30,12 @@ Status handle_open(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_
     info->fh = kHelperHandle;
     info->keep_cache = true;
     info->noflush = (info->flags & kHelperMappingFlag) != 0;
-    info->direct_io = !info->noflush;  // The open of a page-cache handle waits for running parallel writes.
     fuse_reply_open(request, info);
     return {};
   }
-  encode_handle(server, TRY(server.filesystem.open_file(node_id, info->flags, get_caller(request))), info);
-  if (fuse_reply_open(request, info) != 0) destroy_handle(server, info);
+  const vfs::Caller caller = get_caller(request);
+  TRY(encode_handle(server, TRY(server.filesystem.open_file(node_id, info->flags, caller)), caller, info));
+  if (fuse_reply_open(request, info) != 0) release_kernel_handle(server, info);
   return {};
 }
 
@@ -36,9 +43,12 @@ Status handle_create(Server& server, fuse_req_t request, fuse_ino_t parent_id, c
                      fuse_file_info* info) {
   const metadata::EntryName entry_name = TRY(server.filesystem.get_name_operations().make_entry_name(parent_id, name));
   const auto created = TRY(server.filesystem.create_file(entry_name, mode, info->flags, get_caller(request)));
-  encode_handle(server, created.handle, info);
+  if (const Status status = encode_handle(server, created.handle, get_caller(request), info); !status) {
+    server.filesystem.get_inodes().forget_node(created.description.id, 1);
+    return status;
+  }
   const fuse_entry_param entry = encode_entry(request, created.description);
-  if (fuse_reply_create(request, &entry, info) != 0) destroy_handle(server, info);
+  if (fuse_reply_create(request, &entry, info) != 0) release_kernel_handle(server, info);
   return {};
 }
 
@@ -53,11 +63,18 @@ Status handle_fsync(Server& server, fuse_req_t request, fuse_ino_t, int, fuse_fi
 }
 
 Status handle_release(Server& server, fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-  if (info->fh != kHelperHandle) destroy_handle(server, info);
+  if (info->fh != kHelperHandle) release_kernel_handle(server, info);
   return reply_success(request);
 }
 
 }  // namespace
+
+void release_kernel_handle(Server& server, const fuse_file_info* info) {
+  BackingFileTable* const backing_files = server.notifier.get_backing_files();
+  if (backing_files != nullptr && !backing_files->release_handle(info->fh)) return;
+  server.filesystem.release_handle(get_handle(info));
+  server.handles.remove_handle(info->fh);
+}
 
 void register_open_handlers(fuse_lowlevel_ops& operations) {
   operations.open = dispatch<handle_open>;

@@ -39,6 +39,15 @@ inline std::string copy_request(ByteSpan request, ByteSpan payload = {}) {
   return std::string(request.begin(), request.end()).append(payload.begin(), payload.end());
 }
 
+// In flags2 of INIT and its reply.
+inline constexpr uint32_t kDirectIoAllowMmapFlag = 1 << 4;
+inline constexpr uint32_t kPassthroughFlag = 1 << 5;
+
+inline bool is_passthrough_offered(ByteSpan init_request) {
+  constexpr size_t kFlags2Offset = 16;
+  return (decode_argument<uint32_t>(init_request, kFlags2Offset) & kPassthroughFlag) != 0;
+}
+
 inline bool expects_reply(uint32_t opcode) {
   return opcode != FUSE_FORGET && opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT &&
          opcode != FUSE_NOTIFY_REPLY;

@@ -30,6 +30,9 @@ Status write_header(const File& file, ConnectionState connection) {
   return file.write_at(0, view_bytes(header));
 }
 
+// The ID of a handle is an aligned address, and so never odd.
+uint64_t make_backing_key(int32_t backing_id) { return 2 * static_cast<uint64_t>(backing_id) + 1; }
+
 }  // namespace
 
 void RecoveryTable::create_file(ConnectionState connection) {
@@ -72,6 +75,16 @@ void RecoveryTable::remove_handle(uint64_t handle_id) {
   remove_slot(handle_indexes_, handle_id);
 }
 
+void RecoveryTable::add_backing_id(int32_t backing_id) {
+  MutexLock lock(mutex_);
+  add_slot(handle_indexes_, make_backing_key(backing_id), {static_cast<uint64_t>(backing_id), kBackingIdMark});
+}
+
+void RecoveryTable::remove_backing_id(int32_t backing_id) {
+  MutexLock lock(mutex_);
+  remove_slot(handle_indexes_, make_backing_key(backing_id));
+}
+
 void RecoveryTable::mark_discard_log_incomplete() {
   MutexLock lock(mutex_);
   add_slot(node_indexes_, /*key=*/0, {.inode_id = kIncompleteLogMark});  // No node has the ID 0.
@@ -95,6 +108,8 @@ Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
       contents.is_discard_log_incomplete = true;
     } else if (slot.inode_id == kUnlockMark) {
       contents.unlocked_owner_ids.insert(slot.node_id);
+    } else if (slot.inode_id == kBackingIdMark) {
+      contents.backing_ids.insert(static_cast<int32_t>(slot.node_id));
     } else if (slot.inode_id == kCleanNodeMark) {
       contents.clean_node_ids.insert(slot.node_id);
     } else if (const uint64_t inode_id = slot.inode_id & ~kFileFlag; inode_id != 0 && has_file_flag) {

@@ -39,8 +39,9 @@ class RecoveryTable {
     std::map<uint64_t, DirectoryNode> directories;  // By node ID.
     std::map<uint64_t, FileNode> files;
     std::set<uint64_t> open_node_ids;
-    std::set<uint64_t> written_node_ids;    // Their cached pages may hold writes that the crash has lost.
-    std::set<uint64_t> clean_node_ids;      // See add_clean_nodes().
+    std::set<uint64_t> written_node_ids;  // Their cached pages may hold writes that the crash has lost.
+    std::set<uint64_t> clean_node_ids;    // See add_clean_nodes().
+    std::set<int32_t> backing_ids;  // The connection holds their files, and so the page cache of the backing mount.
     std::set<uint64_t> unlocked_owner_ids;  // See add_unlocked_owner().
     bool is_discard_log_incomplete = false;
   };
@@ -57,6 +58,8 @@ class RecoveryTable {
   // `node_id` includes the cache generation.
   void add_handle(uint64_t handle_id, uint64_t node_id, bool is_writable) EXCLUDES(mutex_);
   void remove_handle(uint64_t handle_id) EXCLUDES(mutex_);
+  void add_backing_id(int32_t backing_id) EXCLUDES(mutex_);
+  void remove_backing_id(int32_t backing_id) EXCLUDES(mutex_);
   // The discard log may call a file only mapped although it has lost changes, so the helper must report no clean node.
   void mark_discard_log_incomplete() EXCLUDES(mutex_);
 
@@ -72,7 +75,8 @@ class RecoveryTable {
   static constexpr uint64_t kFileFlag = uint64_t{1} << 63;
   static constexpr uint64_t kCleanNodeMark = uint64_t{1} << 62;  // As Slot::inode_id. No inode ID is that high.
   static constexpr uint64_t kIncompleteLogMark = kCleanNodeMark + 1;
-  static constexpr uint64_t kUnlockMark = kCleanNodeMark + 2;  // Slot::node_id is then the ID of a lock owner.
+  static constexpr uint64_t kUnlockMark = kCleanNodeMark + 2;     // Slot::node_id is then the ID of a lock owner.
+  static constexpr uint64_t kBackingIdMark = kCleanNodeMark + 3;  // Slot::node_id is then a backing ID.
 
   // Its payload follows it. The size of both is padded to a power of two, and their offset is a multiple of that, so a
   // kill cannot end their write at a page boundary. Free space is zeros, which read as free slots.

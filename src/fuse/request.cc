@@ -1,6 +1,7 @@
 #include "fuse/request.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
 #include <thread>
 
@@ -25,6 +26,10 @@ bool wait_for_extension(const vfs::KernelInode& node, uint64_t previous_size) {
 
 }  // namespace
 
+bool is_internal_thread(const Barrier& barrier, pid_t thread_id) {
+  return barrier.is_helper_thread(thread_id) || syscall(SYS_tgkill, getpid(), thread_id, 0) == 0;
+}
+
 vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info) {
   const fuse_ctx& context = *fuse_req_ctx(request);
   return {.thread_id = static_cast<vfs::ThreadId>(context.pid),
@@ -35,18 +40,19 @@ vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info) {
 }
 
 fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& description) {
+  Server& server = *static_cast<Server*>(fuse_req_userdata(request));
   struct stat attributes = description.attributes;
   if (const auto previous_size = description.size_before_extension; previous_size || description.is_withheld) {
-    Server& server = *static_cast<Server*>(fuse_req_userdata(request));
     const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_node(description.id);
+    // The extension may wait for a page read, and that for the helper.
     if (previous_size && std::cmp_greater(attributes.st_size, *previous_size) &&
-        !wait_for_extension(*node, *previous_size)) {
+        (server.barrier.is_helper_thread(fuse_req_ctx(request)->pid) || !wait_for_extension(*node, *previous_size))) {
       attributes.st_size = static_cast<off_t>(*previous_size);
     }
     server.notifier.invalidate_attributes(*node);  // The kernel ignores attributes whose request predates this.
   }
-  if (description.may_change_size) {
-    vfs::InodeTable& inodes = static_cast<Server*>(fuse_req_userdata(request))->filesystem.get_inodes();
+  if (description.may_change_size && server.notifier.get_backing_files() == nullptr) {
+    vfs::InodeTable& inodes = server.filesystem.get_inodes();
     inodes.add_truncating_thread(*inodes.get_node(description.id), fuse_req_ctx(request)->pid);
   }
   const double timeout_seconds = std::chrono::duration<double>(description.cache_timeout).count();
@@ -54,6 +60,13 @@ fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& d
           .attr = attributes,
           .attr_timeout = timeout_seconds,
           .entry_timeout = 0};  // Every path is resolved anew (journal/path-resolution.md).
+}
+
+bool has_passthrough_writer(Server& server, vfs::KernelInode& node) {
+  return server.notifier.get_backing_files() != nullptr &&
+         node.get_handles().has_handle([](const vfs::FileHandle& handle) {
+           return handle.get_mode() == vfs::HandleMode::kPageCache && (handle.get_open_flags() & O_ACCMODE) != O_RDONLY;
+         });
 }
 
 prometheus::Counter& get_io_error_counter() {

@@ -11,27 +11,31 @@
 
 namespace sparsefs::fuse {
 
+// Whether `thread_id` belongs to the helper, or to this process, which enters the backing mount.
+bool is_internal_thread(const Barrier& barrier, pid_t thread_id);
+
 // What the request handlers share. Each decodes a request, calls the filesystem, and replies. A handler may block:
 // WorkerPool starts a thread whenever none is free.
 struct Server {
   vfs::Filesystem& filesystem;
   Barrier& barrier;
   KernelNotifier& notifier;
-  const bool allows_parallel_writes;
+  const bool allows_passthrough;
   bool allows_direct_mappings;  // Read at INIT. An adopted connection keeps the value of its first process.
   ConnectionState connection;   // Constant once requests are served.
   RequestHeaderTable& request_headers;
   const Duration io_timeout;
   RootAccess root_access;
+  bool has_passthrough = false;  // As `allows_direct_mappings`. There may still be no backing mount.
   WorkerPool workers{request_headers, std::bind_front(&Barrier::is_helper_thread, &barrier), io_timeout};
-  RequestGate gate{workers, std::bind_front(&Barrier::is_helper_thread, &barrier)};
+  RequestGate gate{workers, std::bind_front(is_internal_thread, std::cref(barrier))};
   KillWatchdog watchdog{filesystem.get_stop_token()};
   RecoveryTable recovery_table;
   HandleTable handles{recovery_table};
   std::stop_source disconnect_source;  // Stopped once the kernel has closed the connection.
 };
 
-// The handle of every open by the barrier helper.
+// The handle of every open by the barrier helper, and by this process on the backing mount.
 inline constexpr uint64_t kHelperHandle = 0;
 
 template <typename T = vfs::FileHandle>
@@ -65,10 +69,17 @@ inline Status reply_errno(fuse_req_t request, int error_number) {
 }
 inline Status reply_success(fuse_req_t request) { return reply_errno(request, 0); }
 
+// Whether `node` has a handle whose writes pass through the outer mount, with no request of their own.
+bool has_passthrough_writer(Server& server, vfs::KernelInode& node);
+// For each RELEASE, and for an open whose reply has failed. A mapping holds only the handle of the backing mount.
+void release_kernel_handle(Server& server, const fuse_file_info* info);
+
+void register_backing_handlers(fuse_lowlevel_ops& operations);
 void register_name_handlers(fuse_lowlevel_ops& operations);
 void register_attribute_handlers(fuse_lowlevel_ops& operations);
 void register_extended_attribute_handlers(fuse_lowlevel_ops& operations);
 void register_open_handlers(fuse_lowlevel_ops& operations);
+void register_page_handlers(fuse_lowlevel_ops& operations);  // The part of the next that both mounts need.
 void register_data_handlers(fuse_lowlevel_ops& operations);
 void register_directory_handlers(fuse_lowlevel_ops& operations);
 void register_control_handlers(fuse_lowlevel_ops& operations);

@@ -19,8 +19,8 @@ constexpr Duration kExemptionCheckInterval{100};
 
 }  // namespace
 
-RequestGate::RequestGate(WorkerPool& pool, std::function<bool(pid_t)> is_helper_thread)
-    : pool_(pool), is_helper_thread_(std::move(is_helper_thread)) {
+RequestGate::RequestGate(WorkerPool& pool, std::function<bool(pid_t)> is_internal_thread)
+    : pool_(pool), is_internal_thread_(std::move(is_internal_thread)) {
   struct sigaction action = {};  // Without SA_RESTART, the signal ends a read() that has not taken a request.
   action.sa_handler = [](int) {};
   sigaction(SIGRTMIN, &action, nullptr);
@@ -29,18 +29,19 @@ RequestGate::RequestGate(WorkerPool& pool, std::function<bool(pid_t)> is_helper_
 void RequestGate::finish_request() { get_worker().phase = Phase::kIdle; }
 
 // A worker sets its phase before it reads is_restricted_, and a drain does the reverse, so one of them sees the other.
-ssize_t RequestGate::read_request(MutableByteSpan buffer) {
+ssize_t RequestGate::read_request(WorkerPool& pool, MutableByteSpan buffer) {
   Worker& worker = get_worker();
   worker.phase = Phase::kReading;
   if (is_restricted_) wait_until_resumed(worker);
-  const ssize_t length = pool_.take_request(buffer);
+  const ssize_t length = pool.take_request(buffer);
   if (length <= 0) {
     worker.phase = Phase::kIdle;
     return length;
   }
+  worker.pool = &pool;
   worker.payload = peek_write_payload();
   worker.request = buffer.first(length - worker.payload.size());
-  worker.rank.store(get_rank(worker.request), std::memory_order_relaxed);
+  worker.rank.store(get_rank(worker.request, &pool == backing_pool_), std::memory_order_relaxed);
   worker.is_exempt.store(false, std::memory_order_relaxed);
   worker.phase = Phase::kRunning;
   if (is_restricted_) hold_new_request(worker);
@@ -112,7 +113,7 @@ void RequestGate::admit_exempt_requests(const std::function<bool(ByteSpan)>& is_
   });
 }
 
-Result<std::vector<std::string>> RequestGate::freeze() {
+void RequestGate::freeze() {
   MutexLock lock(mutex_);
   CHECK(is_draining_ && running_rank_ == Rank::kNone);
   is_frozen_ = true;
@@ -125,15 +126,18 @@ Result<std::vector<std::string>> RequestGate::freeze() {
     signal_readers();
     resumed_.wait_until(mutex_, make_deadline(kSignalInterval));
   }
+  set_pools_paused(true);
+}
 
-  pool_.set_paused(true);
-  std::vector<std::string> requests = TRY(pool_.list_queued_requests());
+Result<std::vector<std::string>> RequestGate::list_unanswered_requests(WorkerPool& pool) {
+  MutexLock lock(mutex_);
+  std::vector<std::string> requests = TRY(pool.list_queued_requests());
   for (const auto& worker : workers_) {
-    if (worker->phase != Phase::kHeld) continue;
+    if (worker->phase != Phase::kHeld || worker->pool != &pool) continue;
     const fuse_in_header header = decode_header(worker->request);
     if (header.opcode == FUSE_INTERRUPT) continue;
     requests.push_back(copy_request(worker->request, worker->payload));
-    if (interrupts_.contains(header.unique)) requests.push_back(interrupts_[header.unique]);
+    if (&pool == &pool_ && interrupts_.contains(header.unique)) requests.push_back(interrupts_[header.unique]);
   }
   return requests;
 }
@@ -141,7 +145,7 @@ Result<std::vector<std::string>> RequestGate::freeze() {
 void RequestGate::resume() {
   MutexLock lock(mutex_);
   is_restricted_ = is_draining_ = is_frozen_ = false;
-  pool_.set_paused(false);
+  set_pools_paused(false);
   interrupts_.clear();
   admit_if([](const Worker&) { return true; });
   resumed_.notify_all();
@@ -158,7 +162,13 @@ void RequestGate::signal_readers() {
   }
 }
 
-RequestGate::Rank RequestGate::get_rank(ByteSpan request) {
+void RequestGate::set_pools_paused(bool is_paused) {
+  pool_.set_paused(is_paused);
+  if (backing_pool_ != nullptr) backing_pool_->set_paused(is_paused);
+}
+
+RequestGate::Rank RequestGate::get_rank(ByteSpan request, bool is_backing_request) {
+  if (is_backing_request && decode_header(request).opcode == FUSE_OPEN) return Rank::kPage;
   if (get_request_class(request) == RequestClass::kIndependent) return Rank::kPage;
   switch (decode_header(request).opcode) {
     case FUSE_READ:
@@ -207,9 +217,9 @@ void RequestGate::wait_until_resumed(Worker& worker) {
 void RequestGate::hold_new_request(Worker& worker) {
   const fuse_in_header header = decode_header(worker.request);
   // A lookup waits for RELEASE. Both kinds end by themselves, because closes are held.
-  const bool is_awaited = header.opcode == FUSE_RELEASE || is_helper_thread_(static_cast<pid_t>(header.pid));
+  const bool is_awaited = header.opcode == FUSE_RELEASE || is_internal_thread_(static_cast<pid_t>(header.pid));
   MutexLock lock(mutex_);
-  if (is_draining_ && header.opcode == FUSE_INTERRUPT) {
+  if (is_draining_ && header.opcode == FUSE_INTERRUPT && worker.pool == &pool_) {
     interrupts_[decode_argument<fuse_interrupt_in>(worker.request).unique] = copy_request(worker.request);
   }
   worker.admission_rank = is_awaited ? Rank::kPage : worker.rank.load();

@@ -23,11 +23,14 @@ namespace sparsefs::fuse {
 // process has one.
 class RequestGate {
  public:
-  RequestGate(WorkerPool& pool, std::function<bool(pid_t)> is_helper_thread);
+  RequestGate(WorkerPool& pool, std::function<bool(pid_t)> is_internal_thread);
+
+  // Must precede the first request.
+  void add_backing_pool(WorkerPool& pool) { backing_pool_ = &pool; }
 
   // For the FUSE threads. The first must follow each handler, and the second is as WorkerPool::take_request().
   void finish_request() EXCLUDES(mutex_);
-  ssize_t read_request(MutableByteSpan buffer) EXCLUDES(mutex_);
+  ssize_t read_request(WorkerPool& pool, MutableByteSpan buffer) EXCLUDES(mutex_);
   // For a handler that may wait for ever. `wait` must fail with kCancelled, and leave no effect, once its token is
   // stopped. Unless `interrupt_token` caused that, the request is held, and `wait` is called again when it is admitted.
   Status run_suspendable_wait(const std::function<Status(const std::stop_token&)>& wait,
@@ -41,8 +44,10 @@ class RequestGate {
   // Serves the held requests for which `is_exempt` returns true, unless one from the previous call is still running. So
   // the drain sees an instant without any, however many arrive. `is_exempt` is called under the gate's mutex.
   void admit_exempt_requests(const std::function<bool(ByteSpan)>& is_exempt) EXCLUDES(mutex_);
-  // After try_drain() has returned true: stops reading, and returns each request that was read and is not answered.
-  Result<std::vector<std::string>> freeze() EXCLUDES(mutex_);
+  // After try_drain() has returned true: stops reading, and pauses the pools.
+  void freeze() EXCLUDES(mutex_);
+  // After freeze(): each request that a thread of `pool` has read, and that is not answered.
+  Result<std::vector<std::string>> list_unanswered_requests(WorkerPool& pool) EXCLUDES(mutex_);
   void resume() EXCLUDES(mutex_);
 
   // Makes the reads that wait for a request fail with EINTR.
@@ -63,6 +68,7 @@ class RequestGate {
     pid_t thread_id = 0;
     std::atomic<Phase> phase = Phase::kIdle;
     std::atomic<Rank> rank = Rank::kNone;
+    WorkerPool* pool = nullptr;
     ByteSpan request;  // Without `payload`.
     ByteSpan payload;
     Rank admission_rank = Rank::kNone;
@@ -73,7 +79,8 @@ class RequestGate {
     ConditionVariable admitted;
   };
 
-  static Rank get_rank(ByteSpan request);
+  static Rank get_rank(ByteSpan request, bool is_backing_request);
+  void set_pools_paused(bool is_paused);
   Worker& get_worker() EXCLUDES(mutex_);
   void wait_until_resumed(Worker& worker) EXCLUDES(mutex_);
   void signal_readers() REQUIRES(mutex_);
@@ -82,7 +89,8 @@ class RequestGate {
   void admit_if(const std::function<bool(Worker&)>& predicate) REQUIRES(mutex_);
 
   WorkerPool& pool_;
-  const std::function<bool(pid_t)> is_helper_thread_;
+  WorkerPool* backing_pool_ = nullptr;
+  const std::function<bool(pid_t)> is_internal_thread_;
   std::atomic<bool> is_restricted_ = false;  // It drains. Otherwise no request locks.
 
   Mutex mutex_;
@@ -92,7 +100,7 @@ class RequestGate {
   bool is_frozen_ GUARDED_BY(mutex_) = false;
   bool has_running_exempt_request_ GUARDED_BY(mutex_) = false;  // As of the last try_drain().
   Rank running_rank_ GUARDED_BY(mutex_) = Rank::kNone;
-  // The INTERRUPT requests of this drain, by the ID of their target. The kernel sends each only once.
+  // The outer INTERRUPT requests of this drain, by the ID of their target. The kernel sends each only once.
   std::map<uint64_t, std::string> interrupts_ GUARDED_BY(mutex_);
 };
 

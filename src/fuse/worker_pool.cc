@@ -97,6 +97,11 @@ ssize_t WorkerPool::take_request(MutableByteSpan buffer) {
   return -1;
 }
 
+void WorkerPool::begin_blocking_forget() {
+  const MutexLock lock(mutex_);
+  if (worker_.running_class == nullptr) try_start_request(get_class(RequestClass::kIndependent));
+}
+
 Result<std::vector<std::string>> WorkerPool::list_queued_requests() {
   std::vector<std::string> requests;
   uint64_t spilled_bytes = 0;

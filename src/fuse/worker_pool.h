@@ -38,6 +38,8 @@ class WorkerPool {
   // For a ServeFunction. As receive_request(), but it prefers a queued request, and fails with EINTR if it has queued
   // or answered the one that it read.
   ssize_t take_request(MutableByteSpan buffer) EXCLUDES(mutex_);
+  // For the handler of a FORGET that is about to block. Its thread stops counting as a reader.
+  void begin_blocking_forget() EXCLUDES(mutex_);
 
   // For a handover. No thread may be in take_request().
   Result<std::vector<std::string>> list_queued_requests() EXCLUDES(mutex_);

@@ -9,20 +9,46 @@
 
 namespace sparsefs::vfs {
 
+// With two stacked mounts, the inodes that hold the page cache (journal/stacked-mounts.md). The kernel applies no
+// change of a direct handle to them. Each `id` includes a cache generation, and a call does nothing if that has no
+// handle. The calls wait for reads and writeback, so the caller must hold no lock but the node's size mutex.
+// Thread-safe.
+class BackingCache {
+ public:
+  virtual ~BackingCache() = default;
+
+  // Drops the pages beyond `size` without a writeback. Takes no inode lock. Fails during a write with O_DSYNC.
+  virtual Status set_size(KernelInodeId id, uint64_t size) = 0;
+  // Copies `bytes`, which the file has already, to the cached pages, and then raises the size to their end. It takes
+  // the backing inode's lock. No page of the file may be dirty.
+  virtual Status write_pages(KernelInodeId id, uint64_t offset, ByteSpan bytes) = 0;
+  // Returns once the dirty pages of `range` have reached the mount. It may take the backing inode's lock.
+  virtual Status write_back_pages(KernelInodeId id, ByteRange range) = 0;
+};
+
 // The kernel's caches of one mount. Thread-safe.
 class KernelCache {
  public:
   virtual ~KernelCache() = default;
+
+  // Null if one mount serves both the calls and the page cache.
+  virtual BackingCache* get_backing_cache() { return nullptr; }
+  // Gives `size` to the backing inode of each cache generation, if there are any. The caller holds the size mutex.
+  Status set_backing_size(KernelInode& node, uint64_t size);
+  // The same with the size of `file`, which is that of `node`. It takes that mutex.
+  Status refresh_backing_size(KernelInode& node, overlay::OpenFile& file, const CallContext& context);
 
   // Never blocks.
   void invalidate_attributes(KernelInode& node);
   // Writes back and drops the pages that overlap `range`, and invalidates the attributes. It waits for reads and
   // writeback that other threads serve, so the caller must hold no lock.
   void invalidate_pages(KernelInode& node, ByteRange range);
+  // The same for the page that raise_size() has created.
+  void invalidate_stored_page(KernelInode& node, uint64_t size);
   // The same for the retired cache generations alone. The kernel applies no change to those, so this must follow each.
   void invalidate_retired_pages(KernelInode& node, ByteRange range);
-  // Raises the kernel's size to `size` and truncates no page. `last_byte` is the file's byte at `size` - 1. The caller
-  // is restricted as above.
+  // Raises the size of the inode with the page cache to `size`, and truncates no page. `last_byte` is the file's byte
+  // at `size` - 1, for whose page invalidate_stored_page() must follow. The caller is restricted as above.
   void raise_size(KernelInode& node, uint64_t size, uint8_t last_byte);
   // Overwrites or adds pages, and extends the kernel's size to the end of `bytes`. `id` includes a cache generation. It
   // waits for reads of those pages, so the caller must hold no lock.
@@ -89,10 +115,15 @@ class WriteBarrier {
   virtual Status refresh_size(KernelInodeId id, const CallContext& context) = 0;
   // The same, once the running write() has ended, which takes the inode lock. It goes on after `context` has expired.
   virtual Status refresh_size_after_write(KernelInodeId id, const CallContext& context) = 0;
+  // Whether the inode with the page cache has at least `size` bytes. Takes no inode lock and no page lock.
+  virtual Result<bool> has_size(KernelInodeId /*id*/, uint64_t /*size*/, const CallContext& /*context*/) {
+    return make_error(ErrorCode::kUnsupported, "there is no helper process");
+  }
   // A write fault makes a page writable for all threads of its process before it marks the page dirty, so writeback
   // can miss a completed store. This waits for such faults in `ranges`, and returns once their stores have reached the
   // mount. It may take the kernel's inode lock unless the caller has it. It fails if the mount's user may not read the
-  // file. With `holds_inode_lock` it also waits for all queued writeback.
+  // file. With `holds_inode_lock` it also waits for all queued writeback. `id` is KernelInode::get_current_id(), as for
+  // has_size().
   virtual Status write_back_faulting_pages(KernelInodeId id, std::span<const ByteRange> ranges, bool holds_inode_lock,
                                            const CallContext& context) = 0;
 

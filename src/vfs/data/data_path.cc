@@ -1,5 +1,6 @@
 #include "vfs/data/data_path.h"
 
+#include "base/stop_token_union.h"
 #include "vfs/data/mapping_store.h"
 #include "vfs/data/missed_stores.h"
 #include "vfs/io_error.h"
@@ -49,6 +50,7 @@ Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_director
   KernelInode& node = *handle->get_node();
   if (reads_page_cache(*handle)) node.get_tail_readers().add_thread(*handle, caller.thread_id);
   const bool may_follow_clone = mappable_files_.add_handle(handle);
+  if (handle->is_mappable()) TRY(direct_writer_.wait_for_extension(node, caller));
   if (handle->is_mappable() && node.get_page_cache().may_have_cached_pages()) record_cached_pages(*handle);
   // The publication of a draft needs the helper to reach the file, possibly while a rename locks the root directory.
   if (!holds_directory_lock && handle->get_file()->get_state().size == 0 &&
@@ -65,6 +67,8 @@ Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_director
 
 void DataPath::remove_handle(const FileHandle& handle) {
   prefiller_.remove_handle(handle);
+  // An mmap() of it may have dropped every page.
+  if (handle.is_mappable()) handle.get_node()->get_tail_readers().record_page_drop();
   mappable_files_.remove_handle(handle);
   handle.get_node()->get_partial_writes().remove_handle(handle);
   handle.get_node()->get_tail_readers().remove_handle(handle);
@@ -74,16 +78,17 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   TRY(handle.check_usable());
   handle.mark_accessed();
   announce_read_call(handle, range, path, caller);
-  if (path != IoPath::kDirect) {
-    handle.get_node()->begin_page_read();
-    record_page_read(handle, range, caller);
-    const std::optional<Buffer> marker = prefiller_.record_page_read(handle, range, caller.thread_id);
-    Result<Buffer> bytes = marker ? *marker : handle.get_file()->read(range, caller.stop_token);
-    handle.get_node()->end_page_read();
-    return validate_read_result(handle, std::move(bytes));
-  }
-  handle.mark_active();
   KernelInode& node = *handle.get_node();
+  std::unique_ptr<KernelInode, void (*)(KernelInode*)> page_read(
+      nullptr, [](KernelInode* read_node) { read_node->end_page_read(); });
+  if (path == IoPath::kDirect) {
+    handle.mark_active();
+  } else {
+    node.begin_page_read();
+    page_read.reset(&node);
+  }
+  if (path == IoPath::kPageCache) return read_pages(handle, range, caller);
+  TRY(direct_writer_.write_back_backing_pages(node, range));
   const auto read_file = [&] {
     return validate_read_result(handle, handle.get_file()->read(range, caller.stop_token));
   };
@@ -91,7 +96,7 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
                          ? read_with_missed_stores(environment_, inodes_, node, range,
                                                    handle.get_file()->get_state().size, read_file, caller.stop_token)
                          : read_file());
-  if (mappable_files_.may_have_dirty_pages()) {
+  if (path == IoPath::kDirect && mappable_files_.may_have_dirty_pages()) {
     TRY(convert_io_result(write_mapped_buffers(node, range.offset, {bytes.data(), bytes.size()}, caller)));
   }
   return bytes;
@@ -115,6 +120,12 @@ Status DataPath::write_range(FileHandle& handle, WriteRequest request, const Cal
     handle.get_flush_controller().detect_killed_mapper(handle);
   } else {
     torn_writes_.record_request(handle, range, caller, status);
+    if (handle.get_mode() == HandleMode::kPageCache && kernel_cache_.get_backing_cache() != nullptr) {
+      handle.get_node()->get_write_gate().record_inode_lock();  // Passthrough holds that lock.
+    }
+  }
+  if (request.path == IoPath::kWriteback || handle.get_mode() == HandleMode::kPageCache) {
+    invalidate_outer_attributes(*handle.get_node());
   }
   if (!status && failure_loses_stores) handle.get_flush_controller().record_failed_writeback();
   if (status && request.path == IoPath::kPageCache) handle.record_synchronous_write(caller.thread_id);
@@ -129,16 +140,27 @@ void DataPath::finish_cached_writes(KernelInode& node, bool holds_inode_lock) {
   if (holds_inode_lock) page_cache.clear_deferred_invalidations();
 }
 
-Status DataPath::prepare_sync(FileHandle& handle, const Caller& caller) {
+Result<std::optional<WriteGate::Closure>> DataPath::prepare_sync(FileHandle& handle, SyncSource source,
+                                                                 const Caller& caller) {
+  KernelInode& node = *handle.get_node();
   const bool holds_inode_lock = !handle.has_retired_generation();
-  finish_cached_writes(*handle.get_node(), holds_inode_lock);
+  std::optional<WriteGate::Closure> closure;
+  if (source == SyncSource::kBackingFile) {
+    if (holds_inode_lock) closure.emplace(TRY(exclude_direct_writes(node, caller)));
+  } else if (holds_inode_lock) {
+    node.get_write_gate().record_inode_lock();
+    TRY(direct_writer_.write_back_backing_pages(node, kWholeFile));
+  }
+  finish_cached_writes(node, holds_inode_lock);
   // The FSYNC of an O_DSYNC write() confirms no store, and the kernel has written back only the range of that write.
-  if (handle.take_synchronous_write(caller.thread_id) || !handle.check_usable()) return {};
-  return write_back_missed_stores(environment_, inodes_, *handle.get_node(), kWholeFile, holds_inode_lock,
-                                  caller.stop_token);
+  if (handle.take_synchronous_write(caller.thread_id) || !handle.check_usable()) return closure;
+  TRY(write_back_missed_stores(environment_, inodes_, node, kWholeFile, holds_inode_lock, caller.stop_token));
+  return closure;
 }
 
 void DataPath::prepare_close(FileHandle& handle, const Caller& caller) {
+  // The mount records a failed writeback itself.
+  std::ignore = direct_writer_.write_back_backing_pages(*handle.get_node(), kWholeFile);
   finish_cached_writes(*handle.get_node(), /*holds_inode_lock=*/false);
   if (!is_open_for_writing(handle.get_open_flags()) || !handle.check_usable()) return;
   // It fails only for a caller that is killed or whose mount stops, and that close must still be recorded.
@@ -165,9 +187,11 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
   const HandleSet::PendingOpen pending_open(handle.get_node()->get_handles());
   const RunningChange change =
       TRY(handle.get_flush_controller().begin_application(handle, caller, ChangeKind::kTruncation));
-  // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
-  const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
-  TRY(convert_io_result(direct_writer_.apply_change(*handle.get_node(), {size, 0}, apply)));
+  // With one mount the kernel drops the pages itself, and the guard only excludes write_mapped_buffer().
+  const auto [begin, end] = std::minmax({size, handle.get_file()->get_state().size});
+  const ByteRange range{begin, kernel_cache_.get_backing_cache() != nullptr ? end - begin : 0};
+  const auto apply = [&] { return handle.get_file()->truncate(size); };
+  TRY(convert_io_result(direct_writer_.apply_change(handle, range, apply, caller)));
   if (size == 0) {
     committer_.record_truncation_to_zero(*handle.get_node(), caller);
     inodes_.record_truncation_to_zero(*handle.get_node());
@@ -190,15 +214,14 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
   }
   TRY(handle.get_flush_controller().begin_change(handle, caller));
   const bool clear = (mode & kClearModes) != 0;
-  const auto apply = [&](ByteRange) {
-    return handle.get_file()->allocate_range(range, clear, (mode & FALLOC_FL_KEEP_SIZE) == 0);
-  };
+  const bool may_extend = (mode & FALLOC_FL_KEEP_SIZE) == 0;
+  const auto apply = [&] { return handle.get_file()->allocate_range(range, clear, may_extend); };
   TRY(convert_io_result(handle.get_file()->wait_for_backlog(caller.stop_token)));
   const RunningChange change = TRY(handle.get_flush_controller().begin_application(handle, caller));
-  if (clear) return convert_io_result(direct_writer_.apply_change(*handle.get_node(), range, apply));
-  TRY(convert_io_result(apply(range)));
-  kernel_cache_.invalidate_retired_pages(*handle.get_node(), range);
-  return {};
+  const uint64_t size = handle.get_file()->get_state().size;
+  const uint64_t end = may_extend ? range.end() : std::min(range.end(), size);
+  const uint64_t begin = std::min({clear ? range.offset : size, size, end});
+  return convert_io_result(direct_writer_.apply_change(handle, {begin, end - begin}, apply, caller));
 }
 
 Result<std::optional<uint64_t>> DataPath::find_offset(FileHandle& handle, uint64_t start, SeekTarget target,
@@ -221,6 +244,26 @@ void DataPath::announce_read_call(FileHandle& handle, ByteRange request, IoPath 
   }
 }
 
+Result<WriteGate::Closure> DataPath::exclude_direct_writes(KernelInode& node, const Caller& caller) {
+  const auto pass_barrier = [&](const std::stop_token& closure_token) {
+    const StopTokenUnion stop_tokens(closure_token, caller.stop_token);
+    return barrier_.run_between_writes(node.get_id(), [&] { node.get_write_gate().record_inode_lock(); },
+                                       {Deadline::max(), Priority::kCommit, stop_tokens.get_token()});
+  };
+  return convert_io_result(node.get_write_gate().close_between_writes(caller.thread_id, pass_barrier));
+}
+
+Result<Buffer> DataPath::read_pages(FileHandle& handle, ByteRange range, const Caller& caller) {
+  KernelInode& node = *handle.get_node();
+  record_page_read(handle, range, caller);
+  const std::optional<Buffer> marker = prefiller_.record_page_read(handle, range, caller.thread_id);
+  Result<Buffer> bytes = marker ? *marker : handle.get_file()->read(range, caller.stop_token);
+  if (bytes && !handle.has_retired_generation()) {
+    bytes = bytes->slice(0, std::min<uint64_t>(bytes->size(), node.get_page_cache().limit_page_read(range)));
+  }
+  return validate_read_result(handle, std::move(bytes));
+}
+
 void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Caller& caller) {
   if (handle.try_mark_first_page_read() && !processes_.find_read_call_range(caller.thread_id)) handle.mark_mapped();
   KernelInode& node = *handle.get_node();
@@ -230,7 +273,7 @@ void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Calle
   }
   // The pages of a retired generation are never written back.
   if (handle.has_retired_generation()) return;
-  node.get_page_cache().record_page_read(range);
+  direct_writer_.admit_page_read(node, range, caller);
   record_cached_pages(handle);
   handle.get_flush_controller().detect_mappings();
   // The close of an opener commits the stores anyway.
@@ -243,10 +286,17 @@ void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Calle
 void DataPath::record_cached_pages(FileHandle& handle) {
   KernelInode& node = *handle.get_node();
   // Whichever handle has filled a page, a mapping can then store to it without a request.
-  if (mappable_files_.is_mappable(node)) handle.get_flush_controller().record_mapping();
+  if (mappable_files_.is_mappable(node)) {
+    handle.get_flush_controller().record_mapping();
+    invalidate_outer_attributes(node);  // st_blocks counts those pages.
+  }
   if (!mappable_files_.record_cached_pages(node)) return;
   kernel_cache_.invalidate_attributes(node);  // st_blocks counts those pages.
   barrier_.start_lookup(node.get_id());       // For write_back_missed_stores() in an FSYNC.
+}
+
+void DataPath::invalidate_outer_attributes(KernelInode& node) {
+  if (kernel_cache_.get_backing_cache() != nullptr) kernel_cache_.invalidate_attributes(node);
 }
 
 Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes,
@@ -269,8 +319,7 @@ Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offse
 
 Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller) {
   const RunningChange change = TRY(target.get_flush_controller().begin_writeback(target));
-  return direct_writer_.apply_write(target, {offset, bytes.size()}, bytes, std::nullopt, /*work_after_reply=*/nullptr,
-                                    caller);
+  return direct_writer_.apply_read_buffer(target, offset, bytes, caller);
 }
 
 // Writeback names the handle that was mapped last, whichever mapping of the generation has dirtied the page.
@@ -315,7 +364,6 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
                         "that held the file at the discard",
                         inodes_.get_inode(node).id);
     }
-    node.get_page_cache().detect_zeroed_padding(request.offset, request.bytes);
   } else {
     // No FSYNC follows RWF_DSYNC on a direct handle, and committing each request would publish torn writes.
     if (handle.get_mode() == HandleMode::kDirect && (request.flags & O_DSYNC) != 0) {
@@ -330,14 +378,14 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
     writer = caller.thread_id;
   }
   if (range.length == 0) return {};
+  if (request.path == IoPath::kDirect) {
+    return direct_writer_.apply_write(handle, range.offset, request.bytes, std::exchange(request.buffer, {}),
+                                      request.work_after_reply, caller);
+  }
   const auto file = handle.get_file();
   const uint64_t previous_size = file->get_state().size;
-  const uint8_t last_byte = request.bytes.back();  // stage_bytes() may free the request's buffer.
   auto data = request.buffer.empty() ? overlay::WriteData(request.bytes)
                                      : overlay::WriteData(std::exchange(request.buffer, {}));
-  if (request.path == IoPath::kDirect) {
-    return direct_writer_.apply_write(handle, range, std::move(data), last_byte, request.work_after_reply, caller);
-  }
   const overlay::StagedRange write{range,
                                    TRY(convert_io_result(file->stage_bytes(std::move(data), caller.stop_token)))};
   overlay::DeferredWork own_work;  // Every write needs the lock of the page cache guard.
@@ -347,12 +395,12 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
     const RunningChange change = TRY(handle.get_flush_controller().begin_application(handle, caller));
     return node.get_page_cache().apply_cached_write(range, std::ref(apply));
   };
-  const Status status =
-      writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply)) : apply_cached_write();
+  Status status = writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply)) : apply_cached_write();
   if (!writeback) record_cached_pages(handle);
   kernel_cache_.invalidate_retired_pages(node, range);
-  if (!writeback) direct_writer_.wait_for_tail_readers(node, range, previous_size, caller);
-  return status;
+  if (writeback || !status) return status;
+  direct_writer_.wait_for_tail_readers(node, range, previous_size, caller);
+  return range.end() > previous_size ? direct_writer_.raise_retired_sizes(node, range.end(), caller) : Status();
 }
 
 }  // namespace sparsefs::vfs

@@ -14,9 +14,10 @@ struct ObjectTables;
 
 // How a read or a write reached the mount.
 enum class IoPath {
-  kDirect,     // From a call that bypasses the page cache.
-  kPageCache,  // A read that fills pages, or a write() that has also changed them.
-  kWriteback,  // Pages that a mapping has dirtied. The caller is not the process that stored to them.
+  kDirect,      // From a call that bypasses the page cache.
+  kPageCache,   // A read that fills pages, or a write() that has also changed them.
+  kOuterCache,  // A read that fills pages which are not those of mappings, for splice(2) from a direct handle.
+  kWriteback,   // Pages that a mapping has dirtied. The caller is not the process that stored to them.
 };
 
 struct WriteRequest {
@@ -29,6 +30,9 @@ struct WriteRequest {
   // serializes a file's writes, every writer waits for that reply.
   overlay::DeferredWork* work_after_reply = nullptr;
 };
+
+// The mount that has sent an FSYNC: that of fsync(2), or with two mounts that of msync(2) and O_DSYNC.
+enum class SyncSource { kDescriptor, kBackingFile };
 
 // The calls that read or change the contents of an open file, and their coherence with the page cache
 // (journal/page-cache-coherence.md). Thread-safe.
@@ -52,7 +56,8 @@ class DataPath {
   // follows every such call and holds the inode lock; and each FLUSH, because a killed caller sends no FSYNC.
   void finish_cached_writes(KernelInode& node, bool holds_inode_lock);
   // These must begin each FSYNC and each FLUSH. They get the stores that the kernel's writeback has missed.
-  Status prepare_sync(FileHandle& handle, const Caller& caller);
+  // The result of the first keeps direct writes out, as the inode lock does, and must live until the reply.
+  Result<std::optional<WriteGate::Closure>> prepare_sync(FileHandle& handle, SyncSource source, const Caller& caller);
   void prepare_close(FileHandle& handle, const Caller& caller);
   // For a GETATTR that names `handle`.
   static void record_size_request(FileHandle& handle, const Caller& caller);
@@ -73,8 +78,12 @@ class DataPath {
   // The kernel splits a large read into requests, and sends each after the reply to the last. This tells read-ahead
   // where the call ends, or that the request comes from a page fault.
   void announce_read_call(FileHandle& handle, ByteRange request, IoPath path, const Caller& caller);
+  Result<WriteGate::Closure> exclude_direct_writes(KernelInode& node, const Caller& caller);
+  Result<Buffer> read_pages(FileHandle& handle, ByteRange range, const Caller& caller);
   void record_page_read(FileHandle& handle, ByteRange range, const Caller& caller);
   void record_cached_pages(FileHandle& handle);
+  // A page read or a write invalidates the attributes of its own inode alone.
+  void invalidate_outer_attributes(KernelInode& node);
   // `bytes` are the result of a direct read at `source_offset`. The kernel has pinned the pages of the caller's buffer,
   // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.
   Status write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);

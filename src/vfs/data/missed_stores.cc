@@ -41,6 +41,7 @@ Result<std::map<uint64_t, Buffer>> retrieve_cached_bytes(KernelCache& kernel_cac
 
 // The kernel grants a write lease only to the sole open file of its inode.
 bool has_lease(const Environment& environment, InodeTable& inodes, KernelInode& node) {
+  if (environment.services.kernel_cache.get_backing_cache() != nullptr) return false;  // The helper opens that inode.
   const std::optional<ThreadId> opener_id = node.get_handles().find_only_opener();
   return opener_id && environment.services.processes.has_lease(*opener_id, inodes.get_inode(node).id);
 }
@@ -57,11 +58,11 @@ Status write_back_missed_stores(const Environment& environment, InodeTable& inod
   if (has_lease(environment, inodes, node)) status = make_error(ErrorCode::kWouldBlock, "the file has a lease");
   // If the kernel has evicted the helper's name for the file, a rename or an unlink may hold the root directory's lock
   // while it waits for the caller's inode lock. This lookup detects that, and caches the name otherwise.
-  if (status && holds_inode_lock) {
+  if (status && holds_inode_lock && kernel_cache.get_backing_cache() == nullptr) {
     status = barrier.refresh_size(node.get_id(), context.with_timeout(environment.options.root_lock_timeout));
   }
   if (status) {
-    status = barrier.write_back_faulting_pages(node.get_id(), ranges, holds_inode_lock,
+    status = barrier.write_back_faulting_pages(node.get_current_id(), ranges, holds_inode_lock,
                                                context.with_timeout(environment.options.io_timeout));
   }
   if (status || stop_token.stop_requested()) return convert_io_result(status);

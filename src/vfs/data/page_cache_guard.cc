@@ -1,8 +1,6 @@
 #include "vfs/data/page_cache_guard.h"
 
-#include <unistd.h>
-
-#include <algorithm>
+#include "vfs/data/pages.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -16,11 +14,29 @@ void add_bounded(RangeSet& ranges, ByteRange range) {
 
 }  // namespace
 
-void PageCacheGuard::record_page_read(ByteRange range) {
+std::optional<uint64_t> PageCacheGuard::record_page_read(ByteRange range) {
   MutexLock lock(mutex_);
-  stale_.erase(range);
-  older_stale_.erase(range);
-  mark_cached(range);
+  if (overlaps_extended_page(range)) {
+    mark_cached(range);  // The next extension must wait for this read, even if it is delayed.
+    if (extension_->is_sealed) return extension_->size;
+    extension_->may_have_last_page = true;
+  }
+  mark_read(range);
+  return std::nullopt;
+}
+
+void PageCacheGuard::record_delayed_page_read(ByteRange range, bool has_kernel_size) {
+  MutexLock lock(mutex_);
+  mark_read(range);
+  if (!overlaps_extended_page(range)) return;
+  extension_->may_have_last_page = true;  // The next extension may have begun.
+  if (!has_kernel_size) mark_stale(extension_->padding);
+}
+
+uint64_t PageCacheGuard::limit_page_read(ByteRange range) {
+  MutexLock lock(mutex_);
+  if (!overlaps_extended_page(range) || extension_->is_sealed) return range.length;
+  return intersect_ranges(range, {0, extension_->padding.offset}).length;
 }
 
 void PageCacheGuard::record_dropped_writeback(ByteRange range) {
@@ -28,16 +44,41 @@ void PageCacheGuard::record_dropped_writeback(ByteRange range) {
   add_bounded(deferred_, range);
 }
 
-Result<bool> PageCacheGuard::apply_direct_write(ByteRange range, const Apply& apply, ByteRange padding) {
+Result<bool> PageCacheGuard::apply_direct_write(ByteRange range, const Apply& apply) {
   MutexLock lock(mutex_);
   TRY(apply(range));
-  if (padding.length > 0) padding_.assign(padding, {});
   return mark_stale(range);
 }
 
-void PageCacheGuard::release_padding(ByteRange padding) {
+void PageCacheGuard::record_updated_pages(ByteRange range) {
   MutexLock lock(mutex_);
-  padding_.erase(padding);
+  mark_read(range);
+}
+
+void PageCacheGuard::begin_extension(uint64_t previous_size, uint64_t size) {
+  const ByteRange padding = get_padding(previous_size);
+  if (padding.length == 0) return;
+  MutexLock lock(mutex_);
+  extension_ = {.padding = padding, .size = size, .may_have_last_page = cached_.overlaps(padding)};
+}
+
+bool PageCacheGuard::try_seal_last_page() {
+  MutexLock lock(mutex_);
+  if (!extension_) return true;
+  // A page that was read meanwhile has zeros there, and its writeback may still be queued.
+  mark_stale(extension_->padding);
+  extension_->is_sealed = !std::exchange(extension_->may_have_last_page, false);
+  return extension_->is_sealed;
+}
+
+void PageCacheGuard::end_extension() {
+  MutexLock lock(mutex_);
+  extension_.reset();
+}
+
+bool PageCacheGuard::is_extending_to(uint64_t size) {
+  MutexLock lock(mutex_);
+  return extension_ && extension_->size == size;
 }
 
 Status PageCacheGuard::apply_cached_write(ByteRange range, const Apply& apply) {
@@ -47,23 +88,6 @@ Status PageCacheGuard::apply_cached_write(ByteRange range, const Apply& apply) {
   if (status && mark_stale(range)) add_bounded(deferred_, range);
   mark_cached(range);
   return status;
-}
-
-// The request usually ends at the kernel's size. If that was raised after the kernel had zeroed the page, the request
-// has the zeros, and possibly the last byte from KernelCache::raise_size().
-void PageCacheGuard::detect_zeroed_padding(uint64_t offset, ByteSpan bytes) {
-  const auto page_size = static_cast<uint64_t>(getpagesize());
-  const uint64_t end = offset + bytes.size();
-  MutexLock lock(mutex_);
-  std::vector<ByteRange> zeroed_parts;
-  padding_.visit({offset, (end + page_size - 1) / page_size * page_size - offset}, [&](ByteRange part, Covered) {
-    const auto is_zero = [](uint8_t byte) { return byte == 0; };
-    if (part.end() > end ||
-        std::ranges::all_of(bytes.subspan(part.offset - offset, std::max<uint64_t>(part.length - 1, 1)), is_zero)) {
-      zeroed_parts.push_back(part);
-    }
-  });
-  for (const ByteRange part : zeroed_parts) mark_stale(part);
 }
 
 Status PageCacheGuard::apply_writeback(ByteRange range, const Apply& apply) {
@@ -129,6 +153,16 @@ void PageCacheGuard::reset() {
   MutexLock lock(mutex_);
   cached_ = stale_ = older_stale_ = deferred_ = {};
   mappable_.reset();
+}
+
+bool PageCacheGuard::overlaps_extended_page(ByteRange range) const {
+  return extension_ && range.offset < extension_->padding.end() && range.end() > extension_->padding.offset;
+}
+
+void PageCacheGuard::mark_read(ByteRange range) {
+  stale_.erase(range);
+  older_stale_.erase(range);
+  mark_cached(range);
 }
 
 void PageCacheGuard::mark_cached(ByteRange range) {

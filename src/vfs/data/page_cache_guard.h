@@ -22,23 +22,37 @@ class PageCacheGuard {
  public:
   using Apply = std::function<Status(ByteRange)>;
 
-  // Call before reading the bytes for the page cache.
-  void record_page_read(ByteRange range) EXCLUDES(mutex_);
+  // Call before reading the bytes for the page cache. If it returns a size, it has recorded nothing: the caller must
+  // wait until the kernel has that size or the extension has ended, and then call record_delayed_page_read().
+  std::optional<uint64_t> record_page_read(ByteRange range) EXCLUDES(mutex_);
+  // Without `has_kernel_size`, the padding stays out of writeback until its page is read again.
+  void record_delayed_page_read(ByteRange range, bool has_kernel_size) EXCLUDES(mutex_);
+  // Call after reading those bytes. Returns how many of them the page cache may get.
+  uint64_t limit_page_read(ByteRange range) EXCLUDES(mutex_);
   // The writeback of `range` was dropped, so the pages hold bytes that the file does not have. Defers their
   // invalidation, which would wait for that writeback.
   void record_dropped_writeback(ByteRange range) EXCLUDES(mutex_);
   // Returns true if the kernel may have cached part of `range`. The caller must then invalidate it before replying.
-  // `padding` is the part of `range` that lies in the last page, beyond the kernel's size. A writeback zeroes those
-  // bytes in the page, even if it was read after the write. After a success, the caller must call release_padding().
-  Result<bool> apply_direct_write(ByteRange range, const Apply& apply, ByteRange padding = {}) EXCLUDES(mutex_);
-  // Call once the kernel's size covers `padding`, and its page has been invalidated since.
-  void release_padding(ByteRange padding) EXCLUDES(mutex_);
+  Result<bool> apply_direct_write(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
+  // The kernel has copied the file's bytes to the pages of `range`, none of which is dirty.
+  void record_updated_pages(ByteRange range) EXCLUDES(mutex_);
+
+  // A writeback zeroes its page beyond the kernel's size. So while a file that may have dirty pages grows, its last
+  // page must not get the new bytes before the kernel has the new size (journal/stacked-mounts.md). In order:
+  //
+  // 1. begin_extension(), before the change is applied. Reads of that page end at `previous_size`.
+  // 2. try_seal_last_page(), until it succeeds. After each failure the caller must invalidate that page. Once the page
+  // is
+  //    sealed, it is not cached, and its reads wait.
+  // 3. end_extension(), once the kernel has `size`.
+  void begin_extension(uint64_t previous_size, uint64_t size) EXCLUDES(mutex_);
+  bool try_seal_last_page() EXCLUDES(mutex_);
+  void end_extension() EXCLUDES(mutex_);
+  bool is_extending_to(uint64_t size) EXCLUDES(mutex_);
+
   // A write() through the page cache. The kernel has changed its pages, but may have dropped them and read them again
   // before this request arrived. It holds a page lock until the reply, so the invalidation is deferred.
   Status apply_cached_write(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
-  // Call with the bytes of each writeback before apply_writeback(). Leaves out of it, and of later ones, the padding
-  // that the kernel has zeroed.
-  void detect_zeroed_padding(uint64_t offset, ByteSpan bytes) EXCLUDES(mutex_);
   // Applies the parts of `range` that are current in the kernel's pages.
   Status apply_writeback(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
 
@@ -67,6 +81,15 @@ class PageCacheGuard {
   void import_state(const SavedPageCache& saved) EXCLUDES(mutex_);
 
  private:
+  struct Extension {
+    ByteRange padding;  // Of the previous size.
+    uint64_t size = 0;
+    bool may_have_last_page = false;  // It may have been read since the last try_seal_last_page().
+    bool is_sealed = false;
+  };
+
+  bool overlaps_extended_page(ByteRange range) const REQUIRES(mutex_);
+  void mark_read(ByteRange range) REQUIRES(mutex_);
   void mark_cached(ByteRange range) REQUIRES(mutex_);
   // Marks the cached parts of `range`. Returns false if there is none.
   bool mark_stale(ByteRange range) REQUIRES(mutex_);
@@ -78,7 +101,7 @@ class PageCacheGuard {
   RangeSet stale_ GUARDED_BY(mutex_);
   RangeSet older_stale_ GUARDED_BY(mutex_);
   RangeSet deferred_ GUARDED_BY(mutex_);
-  RangeSet padding_ GUARDED_BY(mutex_);  // Of the running writes.
+  std::optional<Extension> extension_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::vfs

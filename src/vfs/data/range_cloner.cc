@@ -25,6 +25,8 @@ Result<uint64_t> RangeCloner::clone_range(FileHandle& source, ByteRange source_r
   source.mark_accessed();
   target.mark_accessed();
   TRY(target.get_flush_controller().begin_change(target, caller));
+  target.get_node()->get_write_gate().record_inode_lock();
+  TRY(direct_writer_.write_back_backing_pages(*source.get_node(), source_range));
   const auto file = target.get_file();
   auto clone = file->prepare_clone(*source.get_file(), source_range, caller.stop_token);
   if (!clone && std::ranges::contains(std::array{ErrorCode::kUnsupported, ErrorCode::kConflict, ErrorCode::kFenced},
@@ -40,13 +42,12 @@ Result<uint64_t> RangeCloner::clone_range(FileHandle& source, ByteRange source_r
     return make_error(ErrorCode::kUnsupported, "a clone would discard stores to the rest of its pages");
   }
   for (uint64_t offset = range.offset;;) {
-    const auto apply = [&](ByteRange) { return file->apply_clone(*clone, offset); };
-    const uint64_t previous_size = file->get_state().size;
+    const auto apply = [&] { return file->apply_clone(*clone, offset); };
+    TRY(direct_writer_.admit_write(*target.get_node(), caller));
     {
       const RunningChange change = TRY(target.get_flush_controller().begin_application(target, caller));
-      TRY(convert_io_result(direct_writer_.apply_change(*target.get_node(), {offset, clone->range.length}, apply)));
+      TRY(convert_io_result(direct_writer_.apply_change(target, {offset, clone->range.length}, apply, caller)));
     }
-    direct_writer_.wait_for_tail_readers(*target.get_node(), {offset, clone->range.length}, previous_size, caller);
     offset += clone->range.length;
     if (offset == range.end()) return range.length;
     clone = file->prepare_clone_remainder(*clone, caller.stop_token);

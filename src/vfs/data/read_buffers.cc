@@ -1,5 +1,6 @@
 #include "vfs/data/read_buffers.h"
 
+#include "vfs/data/pages.h"
 #include "vfs/process/system_call.h"
 
 namespace sparsefs::vfs {
@@ -9,11 +10,6 @@ struct MemoryBuffer {
   uint64_t source_offset = 0;
   ByteRange addresses;
 };
-
-ByteRange intersect_ranges(ByteRange first, ByteRange second) {
-  const uint64_t begin = std::max(first.offset, second.offset);
-  return {begin, std::max(std::min(first.end(), second.end()), begin) - begin};
-}
 
 std::vector<MemoryBuffer> list_memory_buffers(ThreadId thread_id, const TransferCall& call, ByteRange source_range) {
   std::optional<uint64_t> offset = find_start_offset(thread_id, call);

@@ -28,6 +28,9 @@ class TailReaderTable {
   void remove_handle(const FileHandle& handle) EXCLUDES(mutex_);
   // Whether the file has grown under its present readers. The kernel must then cache no attributes.
   bool needs_announcements() const { return needs_announcements_; }
+  // The last page may have been dropped. The second returns whether that has happened since its previous call.
+  void record_page_drop() { has_dropped_page_ = true; }
+  bool take_page_drop() { return has_dropped_page_.exchange(false); }
 
   // Returns once no thread can hold a page that was dropped before this call, or when `context` expires.
   void wait_for_threads(ThreadId writer_id, const ReadCpuTime& read_cpu_time, const CallContext& context)
@@ -50,6 +53,7 @@ class TailReaderTable {
   std::map<ThreadId, Thread> threads_ GUARDED_BY(mutex_);
   uint64_t use_count_ GUARDED_BY(mutex_) = 0;
   std::atomic<bool> needs_announcements_ = false;
+  std::atomic<bool> has_dropped_page_ = true;  // A handover does not carry this table.
 };
 
 }  // namespace sparsefs::vfs

@@ -243,9 +243,11 @@ void ClosedFilePublisher::move_open_file(const metadata::PinnedInode& head) {
     if (inodes_.try_replace_base(node, head, keeps_revision, create_file)) {
       // An invalidation leaves the kernel's size, which sendfile(), page faults and RWF_APPEND use without a request.
       // After a timeout the helper goes on by itself.
-      const Duration timeout = environment_.options.root_lock_timeout;
-      std::ignore =
-          services_.barrier.refresh_size(node->get_id(), environment_.contexts.make_context().with_timeout(timeout));
+      const CallContext context =
+          environment_.contexts.make_context().with_timeout(environment_.options.root_lock_timeout);
+      if (const auto file = inodes_.get_file(*node))
+        std::ignore = services_.kernel_cache.refresh_backing_size(*node, *file, context);
+      std::ignore = services_.barrier.refresh_size(node->get_id(), context);
       break;
     }
     // Otherwise an open is pending.

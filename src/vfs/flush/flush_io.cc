@@ -35,9 +35,15 @@ void FlushIo::replace_pages_and_size() const {
   services_.kernel_cache.invalidate_pages(node_, kWholeFile);
   const CallContext context = environment_.contexts.make_context().with_timeout(environment_.options.root_lock_timeout);
   const bool is_in_use = node_.get_handles().has_handle([](const FileHandle&) { return true; });
+  const auto refresh_backing_size = [&] {
+    if (!services_.kernel_cache.refresh_backing_size(node_, *inodes_.get_file(node_), context))
+      node_.mark_kernel_cache_stale();
+  };
+  refresh_backing_size();
   if (!is_in_use || !services_.barrier.refresh_size(node_.get_id(), context)) node_.mark_kernel_cache_stale();
   // At the end of a write() whose first requests were discarded, the kernel raises its size to theirs.
   if (is_in_use) std::ignore = services_.barrier.refresh_size_after_write(node_.get_id(), context);
+  refresh_backing_size();
   // After a timeout the helper goes on by itself.
   for (const CacheGeneration generation : node_.get_handles().list_retired_generations()) {
     std::ignore = services_.barrier.refresh_size(encode_exact_generation(node_.get_id(), generation), context);

@@ -60,6 +60,7 @@ struct SavedNode {
   bool is_size_change_pending = false;
   bool was_size_withheld = false;
   bool has_current_kernel_permissions = false;
+  std::optional<ThreadId> write_gate_writer_id;
 };
 
 struct SavedBinding {

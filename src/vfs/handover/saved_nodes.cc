@@ -6,7 +6,7 @@
 
 namespace sparsefs::vfs {
 
-// Not carried: mappable_, whose default is a superset, and padding_, which only a running write sets.
+// Not carried: mappable_, whose default is a superset, and extension_, which only a running write sets.
 SavedPageCache PageCacheGuard::export_state() {
   const MutexLock lock(mutex_);
   return {.cached = cached_, .stale = stale_, .older_stale = older_stale_, .deferred = deferred_};
@@ -65,8 +65,8 @@ void HandleSet::import_state(const SavedHandleSet& saved) {
   retirement_count_ = saved.retirement_count;
 }
 
-// InodeTable guards state_. Not carried: page_read_count_ and size_before_extension_, which only a running call sets,
-// and tail_readers_, whose threads each announce their next read.
+// InodeTable guards state_. Not carried: page_read_count_, size_mutex_ and size_before_extension_, which only a running
+// call uses, and tail_readers_, whose threads each announce their next read.
 SavedNode KernelInode::export_state(ObjectTables& tables) {
   return {.id = id_,
           .kind = kind_,
@@ -84,12 +84,14 @@ SavedNode KernelInode::export_state(ObjectTables& tables) {
           .has_stale_kernel_cache = has_stale_kernel_cache_,
           .is_size_change_pending = is_size_change_pending_,
           .was_size_withheld = was_size_withheld_,
-          .has_current_kernel_permissions = has_current_kernel_permissions_};
+          .has_current_kernel_permissions = has_current_kernel_permissions_,
+          .write_gate_writer_id = write_gate_.export_state()};
 }
 
 void KernelInode::import_state(const SavedNode& saved, const ObjectTables& tables) {
   page_cache_.import_state(saved.page_cache);
   page_faults_.import_state(saved.page_faults);
+  write_gate_.import_state(saved.write_gate_writer_id);
   partial_writes_.import_state(saved.partial_writes, tables);
   handles_.import_state(saved.handles);
   last_holder_id_ = saved.last_holder_id;

@@ -279,6 +279,7 @@ void FileOpener::wait_for_truncations(KernelInode& node, const Caller& caller) {
 // SETATTR. It does not correct the size that O_APPEND uses.
 Status FileOpener::replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context) {
   kernel_cache_.invalidate_pages(node, kWholeFile);
+  TRY(kernel_cache_.refresh_backing_size(node, *inodes_.get_file(node), context));
   const bool is_replaced = barrier_.replace_size(node.get_id(), context).has_value();
   node.is_size_change_pending_ = false;
   if (!is_replaced && is_for_writing) node.mark_kernel_size_unknown();

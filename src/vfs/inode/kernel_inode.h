@@ -11,6 +11,7 @@
 #include "vfs/data/page_fault_table.h"
 #include "vfs/data/partial_write_table.h"
 #include "vfs/data/tail_reader_table.h"
+#include "vfs/data/write_gate.h"
 #include "vfs/inode/handle_set.h"
 
 namespace sparsefs::vfs {
@@ -143,6 +144,9 @@ class KernelInode {
   PageFaultTable& get_page_faults() { return page_faults_; }
   PartialWriteTable& get_partial_writes() { return partial_writes_; }
   TailReaderTable& get_tail_readers() { return tail_readers_; }
+  WriteGate& get_write_gate() { return write_gate_; }
+  // Held from a change of the file's size until the inode with the page cache has it. Taken after a RunningChange.
+  TimedMutex& get_size_mutex() { return size_mutex_; }
   HandleSet& get_handles() { return handles_; }
 
   bool has_active_handles() const { return handles_.has_active_handles(); }
@@ -206,6 +210,8 @@ class KernelInode {
   PageFaultTable page_faults_;
   PartialWriteTable partial_writes_;
   TailReaderTable tail_readers_;
+  WriteGate write_gate_;
+  TimedMutex size_mutex_;
   HandleSet handles_;
   std::atomic<size_t> page_read_count_ = 0;
   std::atomic<uint32_t> last_holder_id_ = 0;

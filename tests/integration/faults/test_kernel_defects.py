@@ -32,6 +32,7 @@ class MountWithRelease:
         self._testbed = testbed
         self._release_path = release_path
         release_path.write_text(f"{release}\n")
+        config = {"mount.passthrough": False, **(config or {})}  # No defective kernel has it.
         self._command, mountpoint = make_mount_command(testbed, [], config)
         # The namespace must outlive a handover.
         self._holder = Job(testbed, prefix=["unshare", "--mount", "sh", "-c", REPLACE_RELEASE_SCRIPT, release_path])

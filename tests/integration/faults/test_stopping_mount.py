@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from harness.processes import wait_until
-from support.file_model import MAPPING_OPEN_FLAGS, MIB, expect_errno, requires_shared_mappings
+from support.file_model import HAS_BACKING_MOUNT, MAPPING_OPEN_FLAGS, MIB, expect_errno, requires_shared_mappings
 from support.jobs import Job, apply_delta, publish_synced_file
 from support.live_mounts import call_in_process
 
@@ -53,9 +53,18 @@ def test_stopping_mount_confirms_no_refused_store(testbed, call):
     testbed.use_private_mount()
     base, final = testbed.publish_file(size=100), testbed.publish_file("model.final", 100)
     job = Job(testbed).run_statements(f"{MAP_FILE}; fcntl.flock(fd, fcntl.LOCK_EX); mapping[0]")
+    if HAS_BACKING_MOUNT:
+        job.run_statements("reader = os.open(path, os.O_RDONLY)")
+
+    def count_refusals():
+        return testbed.cluster.read_node_log(testbed.local.name).count("returning EIO: the mount is shutting down")
 
     def is_store_refused():
         """Not by msync, which already fails while the stop still saves this file's pages."""
+        if HAS_BACKING_MOUNT:  # sync_file_range() does not reach the pages, but a close writes them back.
+            error_count = count_refusals()
+            job.run_statements("mapping[:] = mapping[:]; os.close(os.dup(reader))")
+            return count_refusals() > error_count
         job.send_statements(
             "libc = ctypes.CDLL(None, use_errno=True); mapping[:] = mapping[:]; zero = ctypes.c_long(); "
             f"result = libc.sync_file_range(fd, zero, zero, {WRITE_AND_WAIT_FLAGS}) and ctypes.get_errno()"

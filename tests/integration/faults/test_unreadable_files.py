@@ -9,13 +9,12 @@ from concurrent.futures import wait
 import pytest
 
 from harness.cluster import format_overrides, wait_until
-from support.file_model import MAPPING_OPEN_FLAGS, MIB, BackgroundCall, Mapping, check_libc_result, generate_bytes, libc
+from support.file_model import MAPPING_OPEN_FLAGS, MIB, BackgroundCall, Mapping, generate_bytes
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability and change an owner")
 
 WITHOUT_READ_OVERRIDE = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
 NOBODY_ID = 65534
-SYNC_FILE_RANGE_WRITE = 2
 
 
 @pytest.fixture
@@ -50,7 +49,7 @@ def test_unlock_includes_stores_to_a_file_that_the_mount_may_not_read(testbed, m
         with testbed.stall_call("puts", other_file.write, 0, filler):
             wait_until(lambda: testbed.cluster.get_stats(mountpoint)["dirty_bytes"] == 8 * MIB, "staging to fill")
             mapping.store_random(file.expected, 0, mmap.PAGESIZE)
-            check_libc_result(libc.sync_file_range(file.descriptor, 0, mmap.PAGESIZE, SYNC_FILE_RANGE_WRITE))
+            file.start_page_writeback()
             wait_until(lambda: testbed.cluster.get_stats(mountpoint)["background_requests"] > 0, "the writeback")
             unlock_call = BackgroundCall(fcntl.flock, file.descriptor, fcntl.LOCK_UN)
             assert not wait([unlock_call], timeout=3).done

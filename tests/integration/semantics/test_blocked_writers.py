@@ -3,7 +3,7 @@
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import KERNEL_VERSION, KIB, MIB, BackgroundCall
+from support.file_model import HAS_BACKING_MOUNT, KIB, MIB, BackgroundCall
 
 WRITER_COUNT = 48
 BLOCKED_BUFFER_COUNT = 32
@@ -13,9 +13,9 @@ WRITE_SIZE = 100 * KIB
 @pytest.mark.parametrize("is_parallel", [True, False], ids=["parallel", "serialized"])
 def test_blocked_writes_beyond_the_memory_limit_wait_on_disk(testbed, is_parallel):
     """A serialized write waits in the kernel, so the mount holds none of its bytes."""
-    if is_parallel and KERNEL_VERSION < (6, 9):
-        pytest.skip("parallel writes need Linux 6.9")
-    testbed.use_private_mount({"mount.staging_size": "8MiB", "mount.parallel_writes": is_parallel})
+    if is_parallel and not HAS_BACKING_MOUNT:
+        pytest.skip("parallel writes need FUSE passthrough")
+    testbed.use_private_mount({"mount.staging_size": "8MiB", "mount.passthrough": is_parallel})
     file, _ = testbed.open_base_file(size=16 * MIB)
     with testbed.stall_store("puts"):
         calls = [BackgroundCall(file.write_random, 6 * MIB, 10 * MIB)]

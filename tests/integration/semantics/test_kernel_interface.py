@@ -23,6 +23,7 @@ from support.file_model import (
     assert_same_bytes,
     generate_bytes,
     repeat_in_background,
+    requires_backing_mount,
 )
 
 PAGE_SIZE = mmap.PAGESIZE
@@ -175,10 +176,10 @@ def test_remote_change_during_a_stalled_page_fault_hangs_nothing(testbed, remote
         assert_same_bytes(mapping.load(), base)
 
 
-@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="parallel writes need Linux 6.9")
+@requires_backing_mount
 def test_32_writes_to_one_file_are_in_the_daemon_at_once(testbed):
     """With staging full, each write that the kernel lets through waits for its reply, and not for the inode lock."""
-    testbed.use_private_mount({"mount.staging_size": "8MiB", "mount.parallel_writes": True})
+    testbed.use_private_mount({"mount.staging_size": "8MiB"})
     file, base = testbed.open_base_file(size=41 * MIB)
     with testbed.stall_store("puts"):
         calls = [BackgroundCall(file.write_random, 32 * MIB, 9 * MIB)]

@@ -16,6 +16,7 @@ import pytest
 from harness.cluster import wait_until
 from harness.processes import list_child_pids
 from support.file_model import (
+    HAS_BACKING_MOUNT,
     KIB,
     MIB,
     BackgroundCall,
@@ -145,7 +146,9 @@ def preempt_follower(connection):
         pytest.param(
             OWN_PID_NAMESPACE,
             id="hidden",
-            marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: no wait for a hidden reader"),
+            marks=pytest.mark.xfail(
+                not HAS_BACKING_MOUNT, strict=False, raises=AssertionError, reason="a race: no wait for a hidden reader"
+            ),
         ),
     ],
 )
@@ -353,17 +356,19 @@ def test_appends_beside_stores_to_the_last_page_keep_their_bytes(testbed):
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: the size is raised before the page is dropped")
 def test_follower_reads_no_zeros_beside_stores_to_the_last_page(testbed):
     file = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
     os.write(file.descriptor, b"x" * 8)
     mapper = Job(testbed).run_statements(
         "import ctypes; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; zero = ctypes.c_long(0)\n"
-        "fd = os.open(path, os.O_RDWR); address = libc.mmap(None, ctypes.c_long(1 << 30), 3, 1, fd, zero)"
+        "fd = os.open(path, os.O_RDWR); address = libc.mmap(None, ctypes.c_long(1 << 30), 3, 1, fd, zero)\n"
+        "reader = os.open(path, os.O_RDONLY); one = ctypes.c_long(1)"
     )
+    # This writes the dirty page back. sync_file_range() does not reach a backing file.
+    unmap_reader = "libc.munmap(ctypes.c_void_p(libc.mmap(None, one, 1, mmap.MAP_PRIVATE, reader, zero)), one)"
     mapper.send_statements(
         "while True: ctypes.memset(address + os.fstat(fd).st_size - 8, ord('x'), 1); "
-        "libc.sync_file_range(fd, zero, zero, 2)"
+        + (unmap_reader if HAS_BACKING_MOUNT else "libc.sync_file_range(fd, zero, zero, 2)")
     )
     deadline = time.monotonic() + RACE_SECONDS
     with file.path.open("rb", 0) as follower, repeat_in_background(lambda: os.write(file.descriptor, b"x" * 8)):
@@ -545,10 +550,7 @@ def mark_appended_rows(connection, path, row_count, is_size_checked):
 
 
 @requires_shared_mappings
-@pytest.mark.parametrize(
-    "is_size_checked",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race"))],
-)
+@pytest.mark.parametrize("is_size_checked", [True, False])
 def test_stores_to_rows_whose_append_is_running_are_kept(testbed, is_size_checked):
     row_count = 400
     file = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_CREAT | os.O_APPEND)

@@ -222,15 +222,7 @@ def map_during_write(connection, source_path, target_path):
 
 @requires_shared_mappings
 @pytest.mark.skipif("SPARSEFS_TEST_GUEST" not in os.environ, reason="the deadlock blocks every reader of /proc")
-@pytest.mark.parametrize(
-    "has_parallel_writes",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=False, reason="mmap waits for the write's page fault"))],
-)
-def test_shared_mapping_during_a_write_from_a_nonresident_buffer_does_not_deadlock(
-    testbed, tmp_path, has_parallel_writes
-):
-    if has_parallel_writes:
-        testbed.use_private_mount({"mount.parallel_writes": True})
+def test_shared_mapping_during_a_write_from_a_nonresident_buffer_does_not_deadlock(testbed, tmp_path):
     data = generate_bytes(16 * MIB)
     (tmp_path / "source").write_bytes(data)
     for index in range(3):

@@ -17,6 +17,7 @@ from harness.cluster import wait_until
 from support.file_model import (
     FALLOC_FL_KEEP_SIZE,
     FALLOC_FL_PUNCH_HOLE,
+    HAS_BACKING_MOUNT,
     KIB,
     MAPPING_OPEN_FLAGS,
     MIB,
@@ -34,7 +35,6 @@ from support.file_model import (
 
 PAGE_SIZE = mmap.PAGESIZE
 FALLOC_FL_ZERO_RANGE = 16
-SYNC_FILE_RANGE_WRITE = 2
 SOURCE_FLAGS = {"O_RDONLY": os.O_RDONLY, "O_RDWR": os.O_RDWR, "O_DIRECT": os.O_RDONLY | os.O_DIRECT}
 
 
@@ -78,7 +78,7 @@ def test_read_into_a_mapping_survives_calls_that_drop_its_pages(testbed, source_
     testbed.assert_head(target.expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel drops pinned pages, and sends no request")
+@pytest.mark.xfail(not HAS_BACKING_MOUNT, strict=True, raises=AssertionError, reason="the kernel drops pinned pages")
 @pytest.mark.parametrize("target_flags", [MAPPING_OPEN_FLAGS, os.O_RDWR | os.O_DSYNC], ids=["default", "page cache"])
 def test_direct_read_of_another_filesystem_into_a_mapping_survives_a_resize(testbed, target_flags):
     length = 256 * KIB
@@ -318,7 +318,7 @@ def test_read_and_unlock_include_stores_whose_writeback_has_begun(testbed, call_
         with testbed.stall_call("puts", other_file.write, 0, filler):
             wait_until(lambda: testbed.local.get_stats()["dirty_bytes"] == 8 * MIB, "staging to fill")
             mapping.store_random(file.expected, 0, PAGE_SIZE)
-            check_libc_result(libc.sync_file_range(file.descriptor, 0, PAGE_SIZE, SYNC_FILE_RANGE_WRITE))
+            file.start_page_writeback()
             wait_until(lambda: testbed.local.get_stats()["background_requests"] > 0, "the writeback")
             unlock = partial(fcntl.flock, file.descriptor, fcntl.LOCK_UN)
             rename = partial(os.rename, file.path, testbed.local / "target")

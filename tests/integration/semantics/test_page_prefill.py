@@ -9,7 +9,7 @@ import zipfile
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import MIB, Mapping, assert_same_bytes
+from support.file_model import MIB, Mapping, assert_same_bytes, drop_cached_pages
 
 FILE_SIZE = 64 * MIB + 12345
 SCAN_LENGTH = 34 * MIB
@@ -55,7 +55,7 @@ def test_prefilled_mapping_has_every_byte_and_downloads_it_once(testbed):
 
 def read_member_headers(visitor, offsets, pause_seconds=0):
     for offset in offsets:
-        os.posix_fadvise(visitor.fileno(), offset // MIB * MIB, MIB, os.POSIX_FADV_DONTNEED)
+        drop_cached_pages(visitor.fileno(), offset // MIB * MIB, MIB)
         assert os.pread(visitor.fileno(), 4, offset) == b"PK\3\4"
         if pause_seconds:
             time.sleep(pause_seconds)

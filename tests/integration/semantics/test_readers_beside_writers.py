@@ -1,4 +1,4 @@
-"""The readers of a file that this host edits in place bypass the page cache only with O_DIRECT."""
+"""The readers and mappings of a file that this host edits in place."""
 
 import mmap
 import os
@@ -7,13 +7,12 @@ import pytest
 
 from harness.cluster import wait_until
 from support import raw_calls
-from support.file_model import KERNEL_VERSION, KIB, MIB, BackgroundCall, Mapping, assert_same_bytes
+from support.file_model import KIB, MIB, BackgroundCall, Mapping, assert_same_bytes, requires_backing_mount
 from support.live_mounts import call_in_process
 
-pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="parallel writes need Linux 6.9")
+pytestmark = requires_backing_mount
 
-# In release 0.3.0, mount.direct_read_min_size made the other readers bypass it too.
-CONFIG = {"mount.parallel_writes": True, "mount.direct_read_min_size": "2MiB", "mount.staging_size": "8MiB"}
+CONFIG = {"mount.staging_size": "8MiB"}
 READ_LENGTH = 256 * KIB
 
 
@@ -26,12 +25,16 @@ def create_edited_file(testbed, size=2 * MIB):
     return file.expected
 
 
-def test_writes_stay_parallel_beside_a_direct_reader(testbed):
+@pytest.mark.parametrize("mapping_flags", [mmap.MAP_PRIVATE, mmap.MAP_SHARED], ids=["private", "shared"])
+@pytest.mark.parametrize(
+    "flags", [os.O_RDONLY, os.O_RDONLY | os.O_DIRECT, os.O_RDWR], ids=["cached", "direct", "O_RDWR"]
+)
+def test_writes_stay_parallel_beside_a_reader_and_a_mapping(testbed, flags, mapping_flags):
     """With staging full, each write that the kernel lets through waits for its reply, and not for the inode lock."""
     expected = create_edited_file(testbed, 13 * MIB)
-    reader = testbed.open_file(testbed.local / "model", os.O_RDONLY | os.O_DIRECT, expected)
+    reader = testbed.open_file(testbed.local / "model", flags, expected)
     writer = testbed.open_file(reader.path, os.O_RDWR, expected)
-    with Mapping(reader.descriptor, len(expected), mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+    with Mapping(reader.descriptor, len(expected), mapping_flags, mmap.PROT_READ) as mapping:
         assert_same_bytes(mapping.load(), expected)
         with testbed.stall_store("puts"):
             calls = [BackgroundCall(writer.write_random, 4 * MIB, 9 * MIB)]
@@ -104,7 +107,6 @@ def read_directly_with_ring_into_mapping(connection, directory):
     connection.send(ring.list_results())
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the mount cannot see the buffer of the read")
 def test_asynchronous_direct_read_into_a_mapping_survives_a_resize(testbed):
     if not call_in_process(raw_calls.has_io_uring):
         pytest.skip("the kernel refuses io_uring")

@@ -14,7 +14,7 @@ import pytest
 
 from harness.cluster import Cluster, wait_until
 from support.cold_files import KIB, MIB, CounterDelta, check_range, compute_digest, publish_file, run_in_threads
-from support.file_model import TIMEOUT_SECONDS, libc
+from support.file_model import TIMEOUT_SECONDS, drop_cached_pages, libc
 
 FILE_SIZE = 192 * MIB + 12345
 
@@ -227,7 +227,7 @@ def test_each_thread_faulting_through_a_mapping_gets_read_ahead(cluster, content
     length = 24 * MIB
     with cluster.open_cold_mount() as mount, open(mount / "model", "rb") as file:
         check_range(file.fileno(), contents, 0, header_length)
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        drop_cached_pages(file.fileno())
         cluster.set_faults(latency_ms=50)
         counters = CounterDelta(cluster, mount)
         with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:

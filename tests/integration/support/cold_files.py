@@ -5,6 +5,8 @@ import os
 import random
 from concurrent.futures import ThreadPoolExecutor
 
+from support.file_model import drop_cached_pages
+
 KIB = 1 << 10
 MIB = 1 << 20
 
@@ -24,7 +26,7 @@ def compute_digest(data):
 
 def check_range(descriptor, contents, offset, length, request_size=MIB):
     """Reads the range from the mount, not from the kernel's cache, and compares each request with `contents`."""
-    os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_DONTNEED)
+    drop_cached_pages(descriptor, offset, length)
     end = min(offset + length, len(contents))
     for start in range(offset, end, request_size):
         expected = contents[start : min(start + request_size, end)]

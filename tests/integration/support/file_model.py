@@ -25,9 +25,12 @@ MS_SYNC = 4
 PROT_READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 FALLOC_FL_KEEP_SIZE = 1
 FALLOC_FL_PUNCH_HOLE = 2
+SYNC_FILE_RANGE_WRITE = 2
 KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
 MAPPING_OPEN_FLAGS = os.O_RDWR | (os.O_DSYNC if KERNEL_VERSION < (6, 6) else 0)
+HAS_BACKING_MOUNT = KERNEL_VERSION >= (6, 9) and os.geteuid() == 0 and "SPARSEFS_TEST_SINGLE_MOUNT" not in os.environ
 
+requires_backing_mount = pytest.mark.skipif(not HAS_BACKING_MOUNT, reason="FUSE passthrough needs root and Linux 6.9")
 requires_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -181,6 +184,13 @@ class ModelFile:
     def fsync(self):
         os.fsync(self.descriptor)
 
+    def start_page_writeback(self):
+        """Commits nothing, and does not wait. sync_file_range() does not reach a backing file, but every close does."""
+        if HAS_BACKING_MOUNT:
+            BackgroundCall(os.close, os.open(self.path, os.O_RDONLY))
+        else:
+            check_libc_result(libc.sync_file_range(self.descriptor, 0, 0, SYNC_FILE_RANGE_WRITE))
+
     def close_duplicate(self):
         os.close(os.dup(self.descriptor))
 
@@ -188,6 +198,27 @@ class ModelFile:
         descriptor, self.descriptor = self.descriptor, None
         if descriptor is not None:
             os.close(descriptor)
+
+
+def drop_cached_pages(descriptor, offset=0, length=0):
+    """As POSIX_FADV_DONTNEED, which does not reach a backing file. MADV_PAGEOUT drops only pages that are mapped."""
+    os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_DONTNEED)
+    if not HAS_BACKING_MOUNT:
+        return
+    pageout, populate_read = 21, 22
+    start = offset - offset % mmap.PAGESIZE
+    length = offset + length - start if length else os.fstat(descriptor).st_size - start
+    with Mapping(descriptor, length, mmap.MAP_PRIVATE, mmap.PROT_READ, start) as mapping:
+
+        def advise(part_offset, part_length, advice):
+            return libc.madvise(ctypes.c_void_p(mapping.address + part_offset), ctypes.c_size_t(part_length), advice)
+
+        residency = ctypes.create_string_buffer(-(-length // mmap.PAGESIZE))
+        check_libc_result(advise(0, length, mmap.MADV_RANDOM))
+        check_libc_result(libc.mincore(ctypes.c_void_p(mapping.address), ctypes.c_size_t(length), residency))
+        for run in re.finditer(b"\1+", residency.raw):
+            advise(run.start() * mmap.PAGESIZE, len(run[0]) * mmap.PAGESIZE, populate_read)
+        check_libc_result(advise(0, length, pageout))
 
 
 class Mapping:

@@ -33,25 +33,32 @@ TEST(PageCacheGuardTest, WritebackSkipsDirectWriteUntilPageIsReadAgain) {
   EXPECT_EQ(write_back_page(guard), std::vector{kPage});
 }
 
-TEST(PageCacheGuardTest, WritebackSkipsPaddingOnlyAfterTheKernelHasZeroedIt) {
-  constexpr ByteRange kPadding{5000, 8};
-  const std::vector<uint8_t> cropped_page(904, 'x');
-  std::vector<uint8_t> zeroed_page = cropped_page;
-  zeroed_page.resize(912);
-  zeroed_page.back() = 'x';
-  for (const std::vector<uint8_t>& page : {cropped_page, zeroed_page}) {
-    PageCacheGuard guard;
-    EXPECT_FALSE(guard.apply_direct_write(kPadding, accept_range, kPadding).value());
-    guard.record_page_read(kPage);
-    guard.detect_zeroed_padding(kPage.offset, std::vector<uint8_t>(912, 'x'));
-    EXPECT_EQ(write_back_page(guard), std::vector{kPage});
-    guard.detect_zeroed_padding(kPage.offset, page);
-    EXPECT_EQ(write_back_page(guard), (std::vector<ByteRange>{{4096, 904}, {5008, 3184}}));
-    guard.record_page_read(kPage);
-    guard.release_padding(kPadding);
-    guard.detect_zeroed_padding(kPage.offset, page);
-    EXPECT_EQ(write_back_page(guard), std::vector{kPage});
-  }
+TEST(PageCacheGuardTest, LastPageGetsNoAppendedBytesBeforeTheKernelHasTheirSize) {
+  PageCacheGuard guard;
+  guard.record_page_read(kPage);
+  guard.begin_extension(5000, 5008);
+  EXPECT_TRUE(guard.apply_direct_write({5000, 8}, accept_range).value());
+  EXPECT_FALSE(guard.try_seal_last_page());
+  EXPECT_EQ(guard.record_page_read(kPage), std::nullopt);
+  EXPECT_EQ(guard.limit_page_read(kPage), 904);
+  EXPECT_FALSE(guard.try_seal_last_page());
+  EXPECT_TRUE(guard.try_seal_last_page());
+
+  EXPECT_EQ(guard.record_page_read({0, 4096}), std::nullopt);
+  EXPECT_EQ(guard.record_page_read(kPage), 5008);
+  EXPECT_EQ(write_back_page(guard), (std::vector<ByteRange>{{4096, 904}}));
+  guard.record_delayed_page_read(kPage, /*has_kernel_size=*/true);
+  EXPECT_EQ(guard.limit_page_read(kPage), kPage.length);
+  EXPECT_EQ(write_back_page(guard), std::vector{kPage});
+}
+
+TEST(PageCacheGuardTest, WritebackSkipsPaddingThatWasReadWithoutTheSize) {
+  PageCacheGuard guard;
+  guard.begin_extension(5000, 5008);
+  EXPECT_TRUE(guard.try_seal_last_page());
+  guard.record_delayed_page_read(kPage, /*has_kernel_size=*/false);
+  guard.end_extension();
+  EXPECT_EQ(write_back_page(guard), (std::vector<ByteRange>{{4096, 904}}));
 }
 
 TEST(PageCacheGuardTest, CachedWriteSurvivesAPageThatWasReadJustBeforeIt) {
