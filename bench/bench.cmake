@@ -8,6 +8,8 @@ foreach(name discard_fs pipeline_fs pipeline_sink)
 endforeach()
 add_executable(core_rates bench/core_rates.cc src/workload/data_generator.cc)
 target_link_libraries(core_rates PRIVATE sparsefs_base)
+add_executable(emulated_hosts bench/emulated_hosts.cc)
+target_link_libraries(emulated_hosts PRIVATE sparsefs_config)
 
 # Measurements of single modules for the journal. GoogleTest supplies the fixtures and the selection.
 file(GLOB micro_benchmark_sources CONFIGURE_DEPENDS bench/micro/*.cc)
