@@ -17,9 +17,8 @@ from typing import Any, Self
 from harness.minio_server import MinioServer
 from harness.processes import (
     START_TIME_FIELD,
-    STATE_FIELD,
-    THREAD_COUNT_FIELD,
     fetch_text,
+    is_process_running,
     list_child_pids,
     read_process_fields,
     run_command,
@@ -217,9 +216,7 @@ class Cluster:
         path = self.directory / "processes.json"
         pids = {}
         for name, process in (json.loads(path.read_text()) if path.exists() else {}).items():
-            fields = read_process_fields(process["pid"])
-            is_same_process = process["start_time"].endswith(f"/{fields.get(START_TIME_FIELD)}")
-            if is_same_process and (fields[STATE_FIELD] not in "ZX" or int(fields[THREAD_COUNT_FIELD]) > 1):
+            if is_process_running(process["pid"], process["start_time"].rpartition("/")[2]):
                 pids[name] = process["pid"]
         return pids
 
@@ -243,8 +240,16 @@ class Cluster:
 
     def kill(self, name: str, signal_number: int = signal.SIGKILL) -> None:
         """Signals a node and waits for its exit. SIGKILL also goes to its children, such as a meta node's etcd."""
+        has_etcd = name.startswith("meta") and name in (pids := self.get_running_pids())
+        children = {pid: read_process_fields(pid) for pid in list_child_pids(pids[name])} if has_etcd else {}
         self.send_signal(name, signal_number, with_children=signal_number == signal.SIGKILL)
         wait_until(lambda: name not in self.get_running_pids(), f"the exit of {name}", interval=0.01)
+        # etcd keeps its ports and its disk until its last thread has exited, which can be after its parent.
+        wait_until(
+            lambda: not any(is_process_running(pid, fields.get(START_TIME_FIELD)) for pid, fields in children.items()),
+            f"the exit of the etcd of {name}",
+            interval=0.01,
+        )
 
     def terminate_untracked_process(self, pid: int) -> None:
         """Stops a node that `sparsefs cluster` may not know. Sends nothing if it has exited: `pid` may be reused."""

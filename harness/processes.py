@@ -49,6 +49,14 @@ def read_process_fields(pid: int) -> dict[int, str]:
         return {}
 
 
+def is_process_running(pid: int, start_time: str | None) -> bool:
+    """`start_time` is the process's START_TIME_FIELD, which tells it from a later one with the same `pid`."""
+    fields = read_process_fields(pid)
+    if not fields or fields[START_TIME_FIELD] != start_time:
+        return False
+    return fields[STATE_FIELD] not in "ZX" or int(fields[THREAD_COUNT_FIELD]) > 1
+
+
 def list_child_pids(pid: int) -> list[int]:
     pids = [int(name) for name in os.listdir("/proc") if name.isdigit()]
     return [candidate for candidate in pids if read_process_fields(candidate).get(PARENT_FIELD) == str(pid)]

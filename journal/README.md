@@ -34,6 +34,7 @@ models.
 ## The write path
 
 - [Two stacked mounts](stacked-mounts.md)
+- [What the safety rules cost](costs-of-safety-rules.md)
 - [The extent tree](extent-tree.md)
 - [Staging layout: reused segments, not sparse files at the file's offsets](staging-layout.md)
 - [Staging in memory, and chunks as lists of pieces](write-pipeline.md)

@@ -25,6 +25,8 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | `test_closed_file_is_not_stale_while_blocked_writeback...` got `EIO` once, beside builds and guests | The search of `/proc` did not end in 30 s | None |
 | A poll of the format version raised `KeyError` in a slow guest | `status` omits that key after a timeout | The poll goes on |
 | One of six long checker runs side by side timed out in `pause_lock_holder` | It sees only lock calls that began in the last second, and most took longer. The worker made 17 updates meanwhile | None |
+| An etcd that a test started on a killed member's ports failed with `EADDRINUSE` | `Cluster.kill` waited only for the supervisor, and its etcd was still exiting | It waits for both |
+| `test_running_mounts_recover_from_the_store_alone[s3]` saw no failed collection in 120 s | A fault of the product, found by reading: a sweep that lost etcd retried for 2 minutes, whatever `maintenance.io_timeout` was | The sweep fails after that timeout, and `test_sweep_fails_within_the_io_timeout_without_etcd` forces the order |
 
 ## Two store nodes that ended with no log line
 

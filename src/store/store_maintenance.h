@@ -14,6 +14,7 @@ struct SweepRequest {
   bool continues_in_background = false;
   // The snapshot is from before the metadata log began, so it is unsafe if the log has begun in another etcd.
   bool precedes_log = false;
+  Duration etcd_timeout = std::chrono::minutes(1);  // Of each etcd request in the sweep of a bucket.
 };
 
 // Counts stored objects: fragments on store nodes, whole chunks in a bucket.

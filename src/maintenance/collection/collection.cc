@@ -230,7 +230,8 @@ class Collection {
         .marked_keys = std::move(marked.keys),
         .min_upload_id = std::max(snapshot.min_upload_id, marked.min_upload_id),
         .continues_in_background = options_.continues_sweep_in_background,
-        .precedes_log = options_.log != nullptr && snapshot.record_id.empty()};
+        .precedes_log = options_.log != nullptr && snapshot.record_id.empty(),
+        .etcd_timeout = contexts_.get_timeout()};
     // A restore brings back roots that the snapshot lacks.
     TRY(etcd_.check_sequence(snapshot.sequence, contexts_.make_context()));
     const auto start = SteadyClock::now();

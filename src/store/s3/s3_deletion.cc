@@ -23,20 +23,25 @@ bool has_expired(const etcd::KeyValue& record) { return record.key <= format_rec
 
 }  // namespace
 
-Status delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd::Sequence sequence,
-                              std::vector<std::string>& keys, const CallContext& context) {
+Result<Status> delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd::Sequence sequence,
+                                      std::vector<std::string>& keys, Duration etcd_timeout,
+                                      const CallContext& context) {
   const CallContext request_context = context.with_timeout(kRequestTimeout);
   // The metadata log has confirmed the mark, and a rollback copies any chunk that the log does not retain.
-  if (etcd.get_format_version() >= etcd::kMinLogFormatVersion) return bucket.delete_objects(keys, request_context);
+  if (etcd.get_format_version() >= etcd::kMinLogFormatVersion)
+    return Result<Status>(std::in_place, bucket.delete_objects(keys, request_context));
   const Timestamp now = get_wall_time();
   const std::string record_key = format_record_prefix(now + kRecordLifetime) + generate_random_id();
   const etcd::Delete expired_records{metadata::keys::kS3Deletions, format_record_prefix(now)};
-  TRY(etcd.execute({.on_success = {expired_records, etcd::Put{record_key}}}, context));
-  Status status = etcd.check_sequence(sequence, context);
-  // After any error the record stays: a proxy may have sent that error, and may still forward the request.
-  if (status) TRY(bucket.delete_objects(keys, request_context));
-  std::ignore = etcd.execute({.on_success = {etcd::Delete{record_key}}}, context);  // Otherwise it expires.
-  return status;
+  TRY(etcd.execute({.on_success = {expired_records, etcd::Put{record_key}}}, context.with_timeout(etcd_timeout)));
+  const Status check = etcd.check_sequence(sequence, context.with_timeout(etcd_timeout));
+  const Status deletion = check ? bucket.delete_objects(keys, request_context) : Status();
+  // After any error of the bucket the record stays until it expires: a proxy may have sent that error, and may still
+  // forward the request.
+  if (deletion)
+    std::ignore = etcd.execute({.on_success = {etcd::Delete{record_key}}}, context.with_timeout(etcd_timeout));
+  TRY(check);
+  return Result<Status>(std::in_place, deletion);
 }
 
 Status record_unknown_deletions(etcd::KeyValueStore& etcd, etcd::Sequence backup_id, const CallContext& context) {

@@ -9,9 +9,11 @@
 // the restore waits for it (journal/bugs/s3-sweep-continues-after-restore.md).
 namespace sparsefs::store {
 
-// One attempt of S3Bucket::delete_objects() for the mark at `sequence`. Fails with kConflict after a metadata restore.
-Status delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd::Sequence sequence,
-                              std::vector<std::string>& keys, const CallContext& context);
+// Returns the outcome of one attempt of S3Bucket::delete_objects() for the mark at `sequence`. Fails, and sends
+// nothing, after a metadata restore (kConflict) or if an etcd request exceeds `etcd_timeout`.
+Result<Status> delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd::Sequence sequence,
+                                      std::vector<std::string>& keys, Duration etcd_timeout,
+                                      const CallContext& context);
 
 // Replaces the ID of a backup that the bucket has listed since the loss of etcd, so that no lost deletion affects it.
 inline constexpr etcd::Sequence kListedBackupId = 0;

@@ -25,6 +25,7 @@ class BucketSweep {
       : bucket_(bucket),
         etcd_(etcd),
         context_(context),
+        etcd_timeout_(request.etcd_timeout),
         min_upload_id_(request.min_upload_id),
         max_upload_id_(request.max_upload_id),
         pinned_upload_ids_(request.pinned_upload_ids),
@@ -92,18 +93,19 @@ class BucketSweep {
 
   Status delete_batch(std::vector<std::string> keys) {
     const CallContext context = context_.with_timeout(kRetryTimeout);
-    return net::retry_while_unavailable(context, [&] {
+    for (net::Backoff backoff;;) {
       const size_t key_count = keys.size();
       // A metadata restore brings back roots that the mark did not know.
-      Status status = delete_unless_restored(bucket_, etcd_, max_upload_id_, keys, context);
+      Status status = TRY(delete_unless_restored(bucket_, etcd_, max_upload_id_, keys, etcd_timeout_, context));
       status ? window_.record_success(key_count) : window_.record_failure();
-      return status;
-    });
+      if (!has_error_code(status, ErrorCode::kUnavailable) || !backoff.wait(context)) return status;
+    }
   }
 
   S3Bucket& bucket_;
   etcd::KeyValueStore& etcd_;
   const CallContext& context_;
+  const Duration etcd_timeout_;
   const format::UploadId min_upload_id_;
   const format::UploadId max_upload_id_;
   std::vector<format::UploadId> pinned_upload_ids_;  // Sorted.

@@ -42,6 +42,24 @@ def test_sweep_of_a_bucket_ends_at_a_restore(start_s3_cluster, proxy, tmp_path):
     assert return_code == 1
 
 
+def test_sweep_fails_within_the_io_timeout_without_etcd(start_s3_cluster, proxy):
+    cluster = start_s3_cluster(mounts=1, meta=1)
+    publish_file(cluster.mounts[0] / "model", MIB)
+    (cluster.mounts[0] / "model").unlink()
+    cluster.restart("mount-0", is_cold=True)  # Releases the pins.
+
+    def kill_etcd_at_listing(request):
+        if "list-type" in request.target and "chunks%2F" in request.target and "meta-0" in cluster.get_running_pids():
+            cluster.kill("meta-0")
+
+    proxy.intercept = kill_etcd_at_listing
+    # The retries of a bucket request last 2 minutes.
+    collection = cluster.run_with_config("gc", "--set=maintenance.io_timeout=10s", check=False, timeout=110)
+    assert "meta-0" not in cluster.get_running_pids()
+    assert collection.returncode == 1
+    assert "no etcd member" in collection.stderr
+
+
 def test_restore_records_the_new_prefix_before_it_waits(start_s3_cluster, minio, prefix, tmp_path):
     cluster = start_s3_cluster(mounts=1)
     cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
