@@ -43,7 +43,7 @@ def test_sweep_of_a_bucket_ends_at_a_restore(start_s3_cluster, proxy, tmp_path):
 
 
 def test_sweep_fails_within_the_io_timeout_without_etcd(start_s3_cluster, proxy):
-    cluster = start_s3_cluster(mounts=1, meta=1)
+    cluster = start_s3_cluster(mounts=1)
     publish_file(cluster.mounts[0] / "model", MIB)
     (cluster.mounts[0] / "model").unlink()
     cluster.restart("mount-0", is_cold=True)  # Releases the pins.
