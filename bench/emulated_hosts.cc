@@ -43,11 +43,11 @@ class EmulatedHost {
  public:
   EmulatedHost(std::unique_ptr<net::HttpClient> http, const etcd::EtcdOptions& options, size_t index)
       : name_(std::format("host-{}", index)), http_(std::move(http)), etcd_(*http_, options) {
-    etcd_.set_log_confirmer([this](const etcd::LogPosition& record, const CallContext& context) {
+    etcd_.set_log_confirmer([this](const etcd::AwaitedRecord& record, const CallContext& context) {
       return net::retry_while_unavailable(context, [&]() -> Status {
         if (TRY(log_services_.confirm_record(record, context))) return {};
         get_counter("unserved_confirmations", "Confirmations that a mount would append by itself").Increment();
-        return make_error(ErrorCode::kUnavailable, "no log service has confirmed sequence {}", record.sequence);
+        return make_error(ErrorCode::kUnavailable, "no log service has confirmed sequence {}", record.position.sequence);
       });
     });
   }

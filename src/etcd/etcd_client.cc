@@ -114,8 +114,7 @@ struct EtcdClient::State {
     const size_t member_count = transport->get_endpoints().size();
     for (size_t remaining_count = member_count;;) {
       const MemberSelector::Attempt attempt = transport->get_selector().start_attempt();
-      const CallContext attempt_context = context.with_timeout(attempts.timeout);
-      auto result = send_to_member(*transport, attempt, transaction, attempt_context);
+      auto result = send_to_member(*transport, attempt, transaction, attempts.timeout, context);
       ++attempts.count;
       if (result) {
         result->was_resent = attempts.count > 1;
@@ -123,7 +122,8 @@ struct EtcdClient::State {
       }
       if (!attempts.record_error(attempt.index, result.error(), member_count)) return result;
       transport->get_selector().report_failure(attempt);
-      if (attempt_context.is_expired() && ++attempts.timeout_count % member_count == 0) {
+      ++disruption_count;
+      if (SteadyClock::now() >= attempt.start_time + attempts.timeout && ++attempts.timeout_count % member_count == 0) {
         attempts.timeout = std::min(2 * attempts.timeout, kMaxAttemptTimeout);
       }
       if (--remaining_count == 0 || context.is_expired()) {
@@ -133,7 +133,7 @@ struct EtcdClient::State {
   }
 
   Result<TransactionResult> send_to_member(MemberTransport& transport, const MemberSelector::Attempt& attempt,
-                                           const Transaction& transaction, const CallContext& context) {
+                                           const Transaction& transaction, Duration timeout, const CallContext& context) {
     const std::string& endpoint = transport.get_endpoints()[attempt.index];
     for (;;) {
       TRY(check_availability());
@@ -147,9 +147,10 @@ struct EtcdClient::State {
       }
       const Transaction& request = logged ? logged->get_transaction() : transaction;
       const net::HttpResponse response =
-          TRY(transport.send_transaction(attempt, codec.encode_request(request, attempt.proposes_reads), context));
+          TRY(transport.send_transaction(attempt, codec.encode_request(request, attempt.proposes_reads), timeout, context));
       TransactionCodec::Reply reply = TRY(codec.decode_reply(TRY(decode_grpc_response(endpoint, response))));
       transport.get_selector().report_reply(attempt, reply.term);
+      if (last_term.exchange(reply.term) != reply.term) ++disruption_count;
       if (!reply.changed_generation && reply.has_failed_outer_condition && !is_read_only(request)) {
         return make_error(ErrorCode::kNoSpace, "etcd at {}: the database has reached meta_node.quota", endpoint);
       }
@@ -203,6 +204,8 @@ struct EtcdClient::State {
       std::make_shared<MemberTransport>(http, options.endpoints);
   KnownGeneration known_generation GUARDED_BY(mutex);
   std::atomic<Sequence> last_revision = 0;  // Of a recent reply.
+  std::atomic<uint64_t> last_term = 0;      // Likewise.
+  std::atomic<uint64_t> disruption_count = 0;
   Status availability GUARDED_BY(mutex);
   LogConfirmer confirmer;
   std::atomic<uint64_t> unconfirmed_record_count = 0;
@@ -231,7 +234,10 @@ Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, co
 Status EtcdClient::confirm_record(const TransactionResult& result, const CallContext& context) {
   static auto& latency = get_latency_histogram("log_confirmation_seconds", "Time of a wait for the metadata log");
   const ScopedTimer timer(latency);
-  TRY(state_->confirmer({result.revision, result.record_id}, context));
+  const std::shared_ptr<MemberTransport> transport = state_->get_transport();
+  MemberSelector& selector = transport->get_selector();
+  TRY(state_->confirmer({{result.revision, result.record_id}, selector.get_last_latency(), selector.get_recent_term()},
+                        context));
   state_->unconfirmed_record_count = 0;
   return {};
 }
@@ -304,6 +310,8 @@ void EtcdClient::set_endpoints(std::vector<std::string> endpoints) {
   const MutexLock lock(state_->mutex);
   state_->current_transport = std::move(transport);
 }
+
+uint64_t EtcdClient::get_disruption_count() const { return state_->disruption_count; }
 
 void EtcdClient::set_log_confirmer(LogConfirmer confirmer) { state_->confirmer = std::move(confirmer); }
 

@@ -20,7 +20,7 @@ struct EtcdOptions {
 };
 
 // Returns once the metadata log has a record. Fails with kNoSpace if the chunk store is too full for that.
-using LogConfirmer = std::function<Status(const LogPosition&, const CallContext&)>;
+using LogConfirmer = std::function<Status(const AwaitedRecord&, const CallContext&)>;
 
 using RollbackCheck = std::function<Status(Sequence, const CallContext&)>;
 
@@ -40,6 +40,8 @@ class EtcdClient final : public KeyValueStore {
   void set_availability(Status availability);
   // Also applies to the retries of running calls.
   void set_endpoints(std::vector<std::string> endpoints);
+  // Rises with each failed attempt and each new Raft term.
+  uint64_t get_disruption_count() const;
   // Call it while no transaction runs. A client without a confirmer writes records, but waits for none.
   void set_log_confirmer(LogConfirmer confirmer);
   // Supplies check_no_rollback(). Call it before that.

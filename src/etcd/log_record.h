@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "etcd/transaction.h"
 
 // From format version 5, EtcdClient adds a record to each transaction that writes a durable key: a copy of those
@@ -22,6 +23,13 @@ struct LogPosition {
   std::string id;
 
   bool operator==(const LogPosition&) const = default;
+};
+
+// A record that a client waits for, and what the client has seen of etcd, which a log service needs too.
+struct AwaitedRecord {
+  LogPosition position;
+  Duration etcd_latency{0};    // Of the attempt that wrote it.
+  uint64_t election_term = 0;  // The Raft term if it has just begun, and otherwise 0.
 };
 
 // The value of a record's key.

@@ -4,11 +4,15 @@
 #include <spdlog/spdlog.h>
 
 #include "etcd/etcd_admin.h"
+#include "net/retry.h"
 
 namespace sparsefs::etcd {
 namespace {
 
-constexpr Duration kPollInterval = std::chrono::seconds(5);
+// For an etcd without supervisors, whose new members do not change the term.
+constexpr Duration kMaxPollInterval = std::chrono::minutes(1);
+// The mean delay is half of it, so that the hosts do not all poll at the same instant after an election.
+constexpr Duration kMaxCheckInterval = std::chrono::seconds(4);
 // A store node may start before etcd, and a member that joins before the first list counts as left out.
 constexpr Duration kFirstPollInterval{100};
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
@@ -34,21 +38,32 @@ void run_member_discovery(const std::stop_token& stop_token, net::HttpClient& ht
                           const std::vector<std::string>& configured_endpoints) {
   std::vector<std::string> endpoints = configured_endpoints;
   std::vector<EtcdMember> initial_members;
-  size_t index = 0;
+  size_t index = net::get_jitter_generator()();
+  uint64_t polled_disruption_count = 0;
+  Deadline next_poll_time;
+  const auto draw_delay = [&] {
+    return initial_members.empty() ? kFirstPollInterval
+                                   : Duration(net::get_jitter_generator()() % kMaxCheckInterval.count());
+  };
   do {
+    uint64_t disruption_count = 0;
+    for (const EtcdClient* client : clients) disruption_count += client->get_disruption_count();
+    if (disruption_count == polled_disruption_count && SteadyClock::now() < next_poll_time) continue;
     const auto members = EtcdAdmin(http, endpoints[index % endpoints.size()])
                              .list_members({make_deadline(kRequestTimeout), Priority::kMaintenance, stop_token});
     if (!members) {
       ++index;
       continue;
     }
+    polled_disruption_count = disruption_count;
+    next_poll_time = make_deadline(kMaxPollInterval);
     if (initial_members.empty()) initial_members = *members;
     std::vector<std::string> current = add_new_voters(configured_endpoints, initial_members, *members);
     if (current == endpoints) continue;
     endpoints = std::move(current);
     spdlog::info("etcd's members have changed; now using {}", fmt::join(endpoints, ", "));
     for (EtcdClient* client : clients) client->set_endpoints(endpoints);
-  } while (sleep_unless_stopped(initial_members.empty() ? kFirstPollInterval : kPollInterval, stop_token));
+  } while (sleep_unless_stopped(draw_delay(), stop_token));
 }
 
 }  // namespace

@@ -1,21 +1,26 @@
 #include "etcd/member_selector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace sparsefs::etcd {
 namespace {
 
-// Counted in attempts, so that an idle host sends next to no probes.
-constexpr uint64_t kProbePeriod = 128;
-// Leaves out the commands that make only a few requests.
-constexpr uint64_t kFirstProbe = 4;
-constexpr Duration kElectionProbeInterval{200};
+// Between two searches for the leader. Counted in attempts, so that an idle host sends next to no probes.
+constexpr uint64_t kSearchPeriod = 128;
+// The interval of election probes grows with the wait, so that hosts do not flood a member that has no quorum.
+constexpr Duration kMinProbeInterval{100};
+constexpr int kProbesPerWait = 6;
 // A member is probed for an election at most a fifth of the time, so a slow or silent one is left alone.
 constexpr int kProbeLatencyFactor = 4;
-// A reply proves a leader, and no election ends for one election timeout after that. These are its minimum and its
-// default. Between them the delay follows the latency, so a cluster that is only busy gets few probes.
-constexpr Duration kMinProbeDelay{500};
+// The delay of a probe follows the latency, so a cluster that is only busy gets few.
 constexpr Duration kMaxProbeDelay{1500};
+// etcd counts as overloaded after a slower probe, or at a higher rate of Raft entries. That of 2,000 idle hosts is 400.
+constexpr Duration kOverloadedProbeLatency{250};
+constexpr uint64_t kOverloadedEntriesPerSecond = 1500;
+constexpr uint64_t kMinOverloadedEntryCount = 150;
+// An election can end this soon after the last reply.
+constexpr Duration kMinElectionTime{500};
 // Before etcd 3.4.20, a new leader drops read index requests until its first commit, and a member that sent one serves
 // no read for 5 s plus two election timeouts. Proposals are not affected (journal/etcd-failover.md).
 constexpr Duration kReadProposalPeriod = std::chrono::seconds(15);
@@ -25,16 +30,29 @@ constexpr Duration kReadProposalPeriod = std::chrono::seconds(15);
 MemberSelector::Attempt MemberSelector::start_attempt() {
   const MutexLock lock(mutex_);
   const Deadline now = clock_.now();
+  // A search opens a connection to every member, so it waits for the end of a burst.
+  const bool searches_leader = attempts_until_search_ == 0 && last_latency_ <= kSlowAttemptTime;
+  if (searches_leader) attempts_until_search_ = kSearchPeriod;
+  if (attempts_until_search_ > 0) --attempts_until_search_;
   return {.index = preferred_index_,
           .term = term_,
           .start_time = now,
-          .probes_all_members = ++attempt_count_ % kProbePeriod == kFirstProbe && members_.size() > 1,
+          .probes_all_members = searches_leader && members_.size() > 1,
           .proposes_reads = now < read_proposal_end_time_};
 }
 
 bool MemberSelector::has_term_changed(const Attempt& attempt) {
   const MutexLock lock(mutex_);
   return is_from_earlier_term(attempt);
+}
+
+bool MemberSelector::is_overloaded(const Attempt& attempt) {
+  const MutexLock lock(mutex_);
+  if (clock_.now() < overload_end_time_) return true;
+  for (size_t step = 1; step < members_.size(); ++step) {
+    if (members_[(attempt.index + step) % members_.size()].next_probe_time != Deadline::max()) return false;
+  }
+  return members_.size() > 1;
 }
 
 // The member of `attempt` is left out: a majority always has another one.
@@ -49,7 +67,8 @@ std::optional<size_t> MemberSelector::start_election_probe(const Attempt& attemp
   }
   if (best) {
     members_[*best].next_probe_time = Deadline::max();
-    next_probe_time_ = now + kElectionProbeInterval;
+    next_probe_time_ = now + std::clamp<SteadyClock::duration>((now - attempt.start_time) / kProbesPerWait,
+                                                               kMinProbeInterval, kMaxProbeDelay);
   }
   return best;
 }
@@ -58,7 +77,8 @@ void MemberSelector::report_reply(const Attempt& attempt, uint64_t term) {
   const MutexLock lock(mutex_);
   const Deadline now = clock_.now();
   last_latency_ = std::chrono::duration_cast<Duration>(now - attempt.start_time);
-  next_probe_time_ = now + std::clamp(2 * last_latency_, kMinProbeDelay, kMaxProbeDelay);
+  next_probe_time_ = now + std::min(2 * last_latency_, kMaxProbeDelay);
+  last_progress_.reset();
   // The term falls if the metadata was restored into a new cluster.
   if (term > term_ || (term < term_ && attempt.term == term_)) set_term(term, attempt.index);
   if (last_latency_ > kSlowAttemptTime && preferred_index_ == attempt.index) {
@@ -70,7 +90,7 @@ void MemberSelector::report_failure(const Attempt& attempt) {
   const MutexLock lock(mutex_);
   if (is_from_earlier_term(attempt)) return;
   // A client that knows no term cannot tell whether an election caused its timeout.
-  if (term_ == 0 && clock_.now() - attempt.start_time > kMinProbeDelay) {
+  if (term_ == 0 && clock_.now() - attempt.start_time > kMinElectionTime) {
     read_proposal_end_time_ = clock_.now() + kReadProposalPeriod;
   }
   members_[attempt.index].is_healthy = false;
@@ -80,12 +100,13 @@ void MemberSelector::report_failure(const Attempt& attempt) {
 
 void MemberSelector::report_status(size_t index, std::optional<ProbeResult> status, SteadyClock::duration latency) {
   const MutexLock lock(mutex_);
-  members_[index].next_probe_time = clock_.now() + kProbeLatencyFactor * latency;
+  members_[index].next_probe_time = clock_.now() + std::min<SteadyClock::duration>(kProbeLatencyFactor * latency, kMaxProbeDelay);
   members_[index].is_healthy = false;
   // A leader that resumes after a pause still reports itself, with its old term.
   if (!status || status->term < term_) return;
   if (status->term > term_) set_term(status->term, index);
   members_[index].is_healthy = true;
+  detect_overload(*status, latency);
   if (status->is_leader) preferred_index_ = index;
 }
 
@@ -94,17 +115,36 @@ Duration MemberSelector::get_last_latency() {
   return last_latency_;
 }
 
+uint64_t MemberSelector::get_recent_term() {
+  const MutexLock lock(mutex_);
+  return clock_.now() < read_proposal_end_time_ ? term_ : 0;
+}
+
 bool MemberSelector::is_from_earlier_term(const Attempt& attempt) const {
   return attempt.term != 0 && attempt.term < term_;
+}
+
+void MemberSelector::detect_overload(const ProbeResult& status, SteadyClock::duration latency) {
+  const Deadline now = clock_.now();
+  const Progress last = std::exchange(last_progress_, Progress{status.applied_index, now})
+                            .value_or(Progress{status.applied_index, now});
+  const uint64_t entry_count = status.applied_index - std::min(last.applied_index, status.applied_index);
+  const bool is_busy = entry_count >= kMinOverloadedEntryCount &&
+                       Duration(std::chrono::seconds(entry_count)) / kOverloadedEntriesPerSecond >= now - last.time;
+  if (!is_busy && latency <= kOverloadedProbeLatency) return;
+  overload_end_time_ = now + kOverloadTimeout;
+  next_probe_time_ = now + kMaxProbeDelay;
 }
 
 // An election means that some member has failed, so only the one that reported the term is used until the next probes.
 void MemberSelector::set_term(uint64_t term, size_t reporter_index) {
   if (term_ != 0) {
-    attempt_count_ = 0;
+    attempts_until_search_ = kAttemptsBeforeFirstSearch;
     read_proposal_end_time_ = clock_.now() + kReadProposalPeriod;
   }
   term_ = term;
+  last_progress_.reset();
+  overload_end_time_ = {};
   for (size_t index = 0; index < members_.size(); ++index) members_[index].is_healthy = index == reporter_index;
   preferred_index_ = reporter_index;
 }

@@ -10,10 +10,13 @@ namespace sparsefs::etcd {
 
 // A reply that takes longer is slow.
 inline constexpr Duration kSlowAttemptTime{100};
+// How long an attempt waits at least while etcd is overloaded.
+inline constexpr Duration kOverloadTimeout{4000};
 
 struct ProbeResult {
   uint64_t term = 0;
   bool is_leader = false;
+  uint64_t applied_index = 0;
 };
 
 // Chooses the etcd member for each request: the leader, which saves a hop, unless it is slow or failing. A burst from
@@ -35,6 +38,8 @@ class MemberSelector {
   Attempt start_attempt() EXCLUDES(mutex_);
   // Whether an election is known now that was not when `attempt` started.
   bool has_term_changed(const Attempt& attempt) EXCLUDES(mutex_);
+  // For an attempt that is slow. True if the other members are slow or busy too, so that a resend would only add load.
+  bool is_overloaded(const Attempt& attempt) EXCLUDES(mutex_);
   // For an attempt that is slow. Returns the member whose status the caller must now request, if one is due.
   std::optional<size_t> start_election_probe(const Attempt& attempt) EXCLUDES(mutex_);
 
@@ -45,14 +50,24 @@ class MemberSelector {
 
   // Of the last attempt that got a reply.
   Duration get_last_latency() EXCLUDES(mutex_);
+  // Returns 0 unless the term has changed in the last seconds.
+  uint64_t get_recent_term() EXCLUDES(mutex_);
 
  private:
+  // Leaves out the commands that make only a few requests.
+  static constexpr uint64_t kAttemptsBeforeFirstSearch = 3;
+
   struct Member {
     bool is_healthy = false;
-    Deadline next_probe_time;
+    Deadline next_probe_time;  // Deadline::max() during an election probe.
+  };
+  struct Progress {
+    uint64_t applied_index = 0;
+    SteadyClock::time_point time;
   };
 
   bool is_from_earlier_term(const Attempt& attempt) const REQUIRES(mutex_);
+  void detect_overload(const ProbeResult& status, SteadyClock::duration latency) REQUIRES(mutex_);
   void set_term(uint64_t term, size_t reporter_index) REQUIRES(mutex_);
   std::optional<size_t> find_next_healthy_member(size_t index) const REQUIRES(mutex_);
 
@@ -61,9 +76,11 @@ class MemberSelector {
   std::vector<Member> members_ GUARDED_BY(mutex_);
   size_t preferred_index_ GUARDED_BY(mutex_);
   uint64_t term_ GUARDED_BY(mutex_) = 0;
-  uint64_t attempt_count_ GUARDED_BY(mutex_) = 0;
+  uint64_t attempts_until_search_ GUARDED_BY(mutex_) = kAttemptsBeforeFirstSearch;
   Duration last_latency_ GUARDED_BY(mutex_){0};
   Deadline next_probe_time_ GUARDED_BY(mutex_);
+  std::optional<Progress> last_progress_ GUARDED_BY(mutex_);  // From a probe since the last reply.
+  Deadline overload_end_time_ GUARDED_BY(mutex_);
   Deadline read_proposal_end_time_ GUARDED_BY(mutex_);
 };
 

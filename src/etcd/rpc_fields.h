@@ -7,16 +7,17 @@
 namespace sparsefs::etcd::rpc {
 
 inline constexpr const char* kTransactionMethod = "/etcdserverpb.KV/Txn";
+inline constexpr const char* kRangeMethod = "/etcdserverpb.KV/Range";
 inline constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
 
 // Field 1 of every response.
 inline constexpr uint64_t kResponseHeader = 1;
 
 namespace response_header {
-inline constexpr uint64_t kMemberId = 2, kRevision = 3, kRaftTerm = 4;
+inline constexpr uint64_t kClusterId = 1, kMemberId = 2, kRevision = 3, kRaftTerm = 4;
 }
 namespace status_response {
-inline constexpr uint64_t kLeader = 4, kIsLearner = 10;
+inline constexpr uint64_t kVersion = 2, kLeader = 4, kRaftAppliedIndex = 7, kIsLearner = 10;
 }
 namespace txn_request {
 inline constexpr uint64_t kCompare = 1, kSuccess = 2, kFailure = 3;

@@ -17,6 +17,7 @@
 #include "metadata_server/etcd_arguments.h"
 #include "metadata_server/etcd_process.h"
 #include "metadata_server/etcd_version.h"
+#include "metadata_server/leader_monitor.h"
 #include "metadata_server/member_startup.h"
 #include "net/retry.h"
 #include "net/socket.h"
@@ -71,6 +72,7 @@ class Supervisor {
       has_served_ = false;
       Status status = run_etcd();
       if (has_served_) {
+        if (environment_.stop_token.stop_requested()) resign_leadership(environment_.http, options_);
         backoff = {};
         failed_start_count_ = 0;
       } else if (process_ && process_->get_exit_status()) {
@@ -116,6 +118,7 @@ class Supervisor {
       }
       has_served_ = true;
       next_announcement_time_ = {};
+      const std::jthread leader_monitor(run_leader_monitor, std::ref(environment_.http), std::cref(options_));
       TRY(follow_membership(barrier->member_id));
       std::ignore = announce_version();
       consistency_.record_start();
@@ -222,7 +225,10 @@ class Supervisor {
         std::ignore = voter.promote_learner(plan.learner_id, environment_.make_context(kProbeTimeout));
       }
     }
-    return directory_.finish_join();
+    TRY(directory_.finish_join());
+    // After a failure, clients find this member within a minute.
+    std::ignore = take_leadership(environment_.http, options_, environment_.make_context(kProbeTimeout));
+    return {};
   }
 
   Status defragment_database(const etcd::EtcdMemberStatus& status) {

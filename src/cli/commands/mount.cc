@@ -93,7 +93,7 @@ class MountCommand : public ServerCommand {
         std::bind_front(&maintenance::MetadataLog::check_no_rollback, connection.log.get()));
     TRY(connection.log->prepare_store({make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
     maintenance::ReclaimingStore store(*connection.store, *connection.etcd);
-    connection.etcd->set_log_confirmer([&](const etcd::LogPosition& record, const CallContext& context) {
+    connection.etcd->set_log_confirmer([&](const etcd::AwaitedRecord& record, const CallContext& context) {
       return store.run_put([&] { return connection.log->confirm_record(record, context); }, context);
     });
     etcd::EtcdClient monitor_etcd(*connection.http, config.etcd);

@@ -146,7 +146,7 @@ class Collection {
     if (snapshot.record_id.empty()) return options_.log->check_no_log(contexts_.make_context());
     LogWriter& writer = *TRY(options_.log->open_writer(contexts_.make_context()));
     const Status confirmation =
-        options_.log->confirm_record({snapshot.sequence, snapshot.record_id}, contexts_.make_context());
+        options_.log->confirm_record({{snapshot.sequence, snapshot.record_id}}, contexts_.make_context());
     return protect_log(writer, confirmation, snapshot, contexts_);
   }
 

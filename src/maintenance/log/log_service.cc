@@ -217,8 +217,7 @@ void run_log_service(const std::stop_token& stop_token, const LogServiceOptions&
   ConfirmationQueue queue(log);
   const net::HttpServerOptions server_options{.listen_address = options.listen_address,
                                               .tls = options.tls,
-                                              .max_body_size = kMaxRequestSize,
-                                              .max_thread_count = 4};
+                                              .max_body_size = kMaxRequestSize};
   const auto server = net::HttpServer::start(server_options, [&queue](std::unique_ptr<net::PendingRequest> pending) {
     pending->accept(std::bind_front(&ConfirmationQueue::handle_request, &queue));
   });

@@ -8,7 +8,12 @@ namespace {
 
 constexpr Duration kMinListingInterval{500};
 constexpr Duration kSuspicionDuration = std::chrono::seconds(3);
-constexpr int kMaxRequestsPerService = 3;
+constexpr Duration kMaxPendingTime{700};
+// For the first ping after an election: the machine of the previous leader may also be that of the primary.
+constexpr Duration kTimeoutAfterElection{120};
+// A service that waits for a slow etcd is no slower than the next one would be.
+constexpr int kEtcdLatencyFactor = 3;
+constexpr Duration kMaxEtcdAllowance = std::chrono::seconds(4);
 constexpr uint64_t kMaxServiceCount = 16;
 
 }  // namespace
@@ -24,31 +29,45 @@ Result<std::vector<std::string>> list_log_services(etcd::KeyValueStore& etcd, co
   return addresses;
 }
 
-Result<bool> LogServiceClient::confirm_record(const etcd::LogPosition& record, const CallContext& context) {
+Result<bool> LogServiceClient::confirm_record(const etcd::AwaitedRecord& record, const CallContext& context) {
   for (bool is_pending = true; is_pending;) {
     is_pending = false;
     for (const std::string& address : list_candidates(context)) {
-      int status = kPendingStatus;
-      for (int count = 0; count < kMaxRequestsPerService && status == kPendingStatus; ++count) {
-        status = request_confirmation(address, record, context);
-      }
+      const int status = wait_for_service(address, record, context);
       if (status == kConfirmedStatus) return true;
       if (status == kNoSpaceStatus) return make_error(ErrorCode::kNoSpace, "the chunk store is full");
       TRY(metadata::check_context(context, "waiting for the log service at " + address));
       is_pending |= status == kPendingStatus;
       const MutexLock lock(mutex_);
       suspicions_[address] = {make_deadline(kSuspicionDuration), status != kPendingStatus};
-      needs_listing_ = true;
+      needs_listing_ |= status != kPendingStatus;
     }
   }
   return false;
+}
+
+int LogServiceClient::wait_for_service(const std::string& address, const etcd::AwaitedRecord& record,
+                                       const CallContext& context) {
+  const Duration allowance = std::min(kEtcdLatencyFactor * record.etcd_latency, kMaxEtcdAllowance);
+  if (record.election_term != 0 && checked_term_ != record.election_term) {
+    // A service answers a ping at once, also while its own etcd client still looks for the leader.
+    const bool has_reply =
+        http_.send(address, {"GET", kPingTarget}, context.with_timeout(kTimeoutAfterElection + allowance)).has_value();
+    checked_term_ = record.election_term;
+    if (!has_reply) return kFailedStatus;
+  }
+  for (const Deadline deadline = make_deadline(kMaxPendingTime + allowance);;) {
+    const int status =
+        request_confirmation(address, record.position, context.with_timeout(kLogServiceTimeout + allowance));
+    if (status != kPendingStatus || SteadyClock::now() >= deadline) return status;
+  }
 }
 
 int LogServiceClient::request_confirmation(const std::string& address, const etcd::LogPosition& record,
                                            const CallContext& context) {
   const Buffer body = Buffer::copy_from(as_byte_span(std::format("{} {}", record.sequence, record.id)));
   const auto response =
-      http_.send(address, {"PUT", kConfirmTarget, {}, {body}}, context.with_timeout(kLogServiceTimeout));
+      http_.send(address, {"PUT", kConfirmTarget, {}, {body}}, context);
   if (!response) return kFailedStatus;
   if (response->headers.contains(kStandbyHeader)) {
     const MutexLock lock(mutex_);

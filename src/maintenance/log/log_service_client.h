@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "base/mutex.h"
@@ -31,10 +32,12 @@ class LogServiceClient {
   LogServiceClient(net::HttpClient& http, etcd::KeyValueStore& etcd) : http_(http), etcd_(etcd) {}
 
   // Returns false if no service is working on it, and fails with kNoSpace if the store is too full.
-  Result<bool> confirm_record(const etcd::LogPosition& record, const CallContext& context) EXCLUDES(mutex_);
+  Result<bool> confirm_record(const etcd::AwaitedRecord& record, const CallContext& context) EXCLUDES(mutex_);
 
  private:
-  // Returns the HTTP status, which is kFailedStatus if there was no reply.
+  // Both return the HTTP status, which is kFailedStatus if there was no reply.
+  int wait_for_service(const std::string& address, const etcd::AwaitedRecord& record, const CallContext& context)
+      EXCLUDES(mutex_);
   int request_confirmation(const std::string& address, const etcd::LogPosition& record, const CallContext& context)
       EXCLUDES(mutex_);
   std::vector<std::string> list_candidates(const CallContext& context) EXCLUDES(mutex_);
@@ -46,6 +49,7 @@ class LogServiceClient {
 
   net::HttpClient& http_;
   etcd::KeyValueStore& etcd_;
+  std::atomic<uint64_t> checked_term_ = 0;  // The last AwaitedRecord::election_term with which a service was tried.
   Mutex mutex_;
   std::vector<std::string> addresses_ GUARDED_BY(mutex_);
   std::map<std::string, Suspicion> suspicions_ GUARDED_BY(mutex_);

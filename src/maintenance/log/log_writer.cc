@@ -292,7 +292,15 @@ Status LogWriter::find_record(const LogState& state, const etcd::LogPosition& re
   if (contains_record(state.tail, record)) return {};
   const auto segment = std::ranges::lower_bound(state.segments, record.sequence, {}, &LogSegment::last_sequence);
   if (segment != state.segments.end()) {
+    {
+      const MutexLock lock(cache_mutex_);
+      if (read_segment_ == *segment && std::ranges::contains(read_segment_records_, record)) return {};
+    }
     const std::vector<LogRecord> records = TRY(read_log_segment(services_.store, *segment, context));
+    const MutexLock lock(cache_mutex_);
+    read_segment_ = *segment;
+    read_segment_records_.clear();
+    std::ranges::transform(records, std::back_inserter(read_segment_records_), &LogRecord::position);
     if (contains_record(records, record)) return {};
   }
   return make_error(ErrorCode::kConflict,

@@ -69,7 +69,8 @@ class LogWriter {
   Result<size_t> add_records(std::span<const LogRecord> records, LogState& state, const CallContext& context);
   bool apply_proposed_segments(LogState& state) EXCLUDES(cache_mutex_);
   bool has_appended(const etcd::LogPosition& record) const EXCLUDES(cache_mutex_);
-  Status find_record(const LogState& state, const etcd::LogPosition& record, const CallContext& context);
+  Status find_record(const LogState& state, const etcd::LogPosition& record, const CallContext& context)
+      EXCLUDES(cache_mutex_);
 
   const LogServices services_;
   TimedMutex mutex_;  // Held across requests.
@@ -82,6 +83,9 @@ class LogWriter {
   std::optional<SegmentProposal> proposal_ GUARDED_BY(cache_mutex_);
   std::deque<etcd::LogPosition> recent_records_ GUARDED_BY(cache_mutex_);  // Appended by this writer; oldest first.
   etcd::Sequence deleted_sequence_ GUARDED_BY(cache_mutex_) = 0;           // Those before it are gone from etcd.
+  // The segment that find_record() has read last. A burst that another writer has appended asks for each of its records.
+  std::optional<LogSegment> read_segment_ GUARDED_BY(cache_mutex_);
+  std::vector<etcd::LogPosition> read_segment_records_ GUARDED_BY(cache_mutex_);
   // etcd may hold appended records that `recent_records_` lacks.
   bool has_unknown_records_ GUARDED_BY(cache_mutex_) = false;
 };

@@ -52,11 +52,11 @@ MetadataLog::~MetadataLog() {
   checkpoint_condition_.notify_all();
 }
 
-Status MetadataLog::confirm_record(const etcd::LogPosition& record, const CallContext& context) {
+Status MetadataLog::confirm_record(const etcd::AwaitedRecord& record, const CallContext& context) {
   return net::retry_while_unavailable(context, [&]() -> Status {
     if (TRY(services_.confirm_record(record, context))) return {};
     const CallContext attempt = context.with_timeout(kRequestTimeout);
-    Status status = TRY(open_writer(attempt))->confirm_record(record, attempt);
+    Status status = TRY(open_writer(attempt))->confirm_record(record.position, attempt);
     schedule_compaction(/*is_idle=*/false);
     // Another writer may be replacing an erased anchor, or another etcd member may have an intact record.
     if (has_error_code(status, ErrorCode::kCorrupt)) status.error().code = ErrorCode::kUnavailable;

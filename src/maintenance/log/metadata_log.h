@@ -19,7 +19,7 @@ class MetadataLog {
   void share_store(store::ChunkStore& store) { shared_store_ = &store; }
 
   // As LogWriter::confirm_record(). It asks the log services, and appends by itself if none of them works.
-  Status confirm_record(const etcd::LogPosition& record, const CallContext& context);
+  Status confirm_record(const etcd::AwaitedRecord& record, const CallContext& context);
 
   // Call it before metadata::raise_format_version(). The version stays at 4 until the store is ready for the anchor,
   // which needs an answer from every store node, or a bucket with conditional writes. That case is no error.
