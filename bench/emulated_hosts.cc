@@ -47,7 +47,8 @@ class EmulatedHost {
       return net::retry_while_unavailable(context, [&]() -> Status {
         if (TRY(log_services_.confirm_record(record, context))) return {};
         get_counter("unserved_confirmations", "Confirmations that a mount would append by itself").Increment();
-        return make_error(ErrorCode::kUnavailable, "no log service has confirmed sequence {}", record.position.sequence);
+        return make_error(ErrorCode::kUnavailable, "no log service has confirmed sequence {}",
+                          record.position.sequence);
       });
     });
   }

@@ -133,7 +133,8 @@ struct EtcdClient::State {
   }
 
   Result<TransactionResult> send_to_member(MemberTransport& transport, const MemberSelector::Attempt& attempt,
-                                           const Transaction& transaction, Duration timeout, const CallContext& context) {
+                                           const Transaction& transaction, Duration timeout,
+                                           const CallContext& context) {
     const std::string& endpoint = transport.get_endpoints()[attempt.index];
     for (;;) {
       TRY(check_availability());
@@ -146,8 +147,8 @@ struct EtcdClient::State {
         logged.emplace(transaction, std::max(last_revision.load(), known.generation.sequence_offset));
       }
       const Transaction& request = logged ? logged->get_transaction() : transaction;
-      const net::HttpResponse response =
-          TRY(transport.send_transaction(attempt, codec.encode_request(request, attempt.proposes_reads), timeout, context));
+      const net::HttpResponse response = TRY(
+          transport.send_transaction(attempt, codec.encode_request(request, attempt.proposes_reads), timeout, context));
       TransactionCodec::Reply reply = TRY(codec.decode_reply(TRY(decode_grpc_response(endpoint, response))));
       transport.get_selector().report_reply(attempt, reply.term);
       if (last_term.exchange(reply.term) != reply.term) ++disruption_count;

@@ -11,6 +11,7 @@ constexpr uint64_t kSearchPeriod = 128;
 // The interval of election probes grows with the wait, so that hosts do not flood a member that has no quorum.
 constexpr Duration kMinProbeInterval{100};
 constexpr int kProbesPerWait = 6;
+constexpr Duration kUnansweredProbeDelay{300};
 // A member is probed for an election at most a fifth of the time, so a slow or silent one is left alone.
 constexpr int kProbeLatencyFactor = 4;
 // The delay of a probe follows the latency, so a cluster that is only busy gets few.
@@ -30,14 +31,13 @@ constexpr Duration kReadProposalPeriod = std::chrono::seconds(15);
 MemberSelector::Attempt MemberSelector::start_attempt() {
   const MutexLock lock(mutex_);
   const Deadline now = clock_.now();
-  // A search opens a connection to every member, so it waits for the end of a burst.
-  const bool searches_leader = attempts_until_search_ == 0 && last_latency_ <= kSlowAttemptTime;
+  const bool searches_leader = attempts_until_search_ == 0 && now >= min_search_time_;
   if (searches_leader) attempts_until_search_ = kSearchPeriod;
   if (attempts_until_search_ > 0) --attempts_until_search_;
   return {.index = preferred_index_,
           .term = term_,
           .start_time = now,
-          .probes_all_members = searches_leader && members_.size() > 1,
+          .probes_other_members = searches_leader,
           .proposes_reads = now < read_proposal_end_time_};
 }
 
@@ -67,8 +67,9 @@ std::optional<size_t> MemberSelector::start_election_probe(const Attempt& attemp
   }
   if (best) {
     members_[*best].next_probe_time = Deadline::max();
-    next_probe_time_ = now + std::clamp<SteadyClock::duration>((now - attempt.start_time) / kProbesPerWait,
-                                                               kMinProbeInterval, kMaxProbeDelay);
+    probe_interval_ = std::clamp<SteadyClock::duration>((now - attempt.start_time) / kProbesPerWait, kMinProbeInterval,
+                                                        kMaxProbeDelay);
+    next_probe_time_ = now + std::max<SteadyClock::duration>(probe_interval_, kUnansweredProbeDelay);
   }
   return best;
 }
@@ -77,10 +78,12 @@ void MemberSelector::report_reply(const Attempt& attempt, uint64_t term) {
   const MutexLock lock(mutex_);
   const Deadline now = clock_.now();
   last_latency_ = std::chrono::duration_cast<Duration>(now - attempt.start_time);
-  next_probe_time_ = now + std::min(2 * last_latency_, kMaxProbeDelay);
+  next_probe_time_ = now + (now < overload_end_time_ ? kMaxProbeDelay : std::min(2 * last_latency_, kMaxProbeDelay));
+  if (last_latency_ > kSlowAttemptTime) min_search_time_ = now + kSearchDelay;
   last_progress_.reset();
   // The term falls if the metadata was restored into a new cluster.
   if (term > term_ || (term < term_ && attempt.term == term_)) set_term(term, attempt.index);
+  if (term == term_) members_[attempt.index].is_healthy = true;
   if (last_latency_ > kSlowAttemptTime && preferred_index_ == attempt.index) {
     preferred_index_ = find_next_healthy_member(attempt.index).value_or(attempt.index);
   }
@@ -100,7 +103,11 @@ void MemberSelector::report_failure(const Attempt& attempt) {
 
 void MemberSelector::report_status(size_t index, std::optional<ProbeResult> status, SteadyClock::duration latency) {
   const MutexLock lock(mutex_);
-  members_[index].next_probe_time = clock_.now() + std::min<SteadyClock::duration>(kProbeLatencyFactor * latency, kMaxProbeDelay);
+  const Deadline next_time =
+      clock_.now() + std::min<SteadyClock::duration>(kProbeLatencyFactor * latency, kMaxProbeDelay);
+  if (std::exchange(members_[index].next_probe_time, next_time) == Deadline::max() && status) {
+    next_probe_time_ = std::max(next_time, clock_.now() - latency + probe_interval_);
+  }
   members_[index].is_healthy = false;
   // A leader that resumes after a pause still reports itself, with its old term.
   if (!status || status->term < term_) return;
@@ -126,20 +133,19 @@ bool MemberSelector::is_from_earlier_term(const Attempt& attempt) const {
 
 void MemberSelector::detect_overload(const ProbeResult& status, SteadyClock::duration latency) {
   const Deadline now = clock_.now();
-  const Progress last = std::exchange(last_progress_, Progress{status.applied_index, now})
-                            .value_or(Progress{status.applied_index, now});
+  const Progress last =
+      std::exchange(last_progress_, Progress{status.applied_index, now}).value_or(Progress{status.applied_index, now});
   const uint64_t entry_count = status.applied_index - std::min(last.applied_index, status.applied_index);
   const bool is_busy = entry_count >= kMinOverloadedEntryCount &&
                        Duration(std::chrono::seconds(entry_count)) / kOverloadedEntriesPerSecond >= now - last.time;
-  if (!is_busy && latency <= kOverloadedProbeLatency) return;
-  overload_end_time_ = now + kOverloadTimeout;
-  next_probe_time_ = now + kMaxProbeDelay;
+  if (is_busy || latency > kOverloadedProbeLatency) overload_end_time_ = now + kOverloadTimeout;
+  if (now < overload_end_time_) next_probe_time_ = now + kMaxProbeDelay;
 }
 
 // An election means that some member has failed, so only the one that reported the term is used until the next probes.
 void MemberSelector::set_term(uint64_t term, size_t reporter_index) {
   if (term_ != 0) {
-    attempts_until_search_ = kAttemptsBeforeFirstSearch;
+    attempts_until_search_ = 0;
     read_proposal_end_time_ = clock_.now() + kReadProposalPeriod;
   }
   term_ = term;

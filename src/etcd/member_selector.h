@@ -28,7 +28,7 @@ class MemberSelector {
     size_t index = 0;   // Of the member.
     uint64_t term = 0;  // As known at `start_time`; 0 before the first reply.
     SteadyClock::time_point start_time;
-    bool probes_all_members = false;
+    bool probes_other_members = false;
     bool proposes_reads = false;  // A read must go through the Raft log.
   };
 
@@ -54,8 +54,9 @@ class MemberSelector {
   uint64_t get_recent_term() EXCLUDES(mutex_);
 
  private:
-  // Leaves out the commands that make only a few requests.
-  static constexpr uint64_t kAttemptsBeforeFirstSearch = 3;
+  // A search for the leader opens a connection to every member. So it waits for this long after the start and
+  // after a slow attempt, which leaves out short commands and bursts.
+  static constexpr Duration kSearchDelay{1000};
 
   struct Member {
     bool is_healthy = false;
@@ -76,7 +77,9 @@ class MemberSelector {
   std::vector<Member> members_ GUARDED_BY(mutex_);
   size_t preferred_index_ GUARDED_BY(mutex_);
   uint64_t term_ GUARDED_BY(mutex_) = 0;
-  uint64_t attempts_until_search_ GUARDED_BY(mutex_) = kAttemptsBeforeFirstSearch;
+  uint64_t attempts_until_search_ GUARDED_BY(mutex_) = 0;
+  Deadline min_search_time_ GUARDED_BY(mutex_) = clock_.now() + kSearchDelay;
+  SteadyClock::duration probe_interval_ GUARDED_BY(mutex_){0};
   Duration last_latency_ GUARDED_BY(mutex_){0};
   Deadline next_probe_time_ GUARDED_BY(mutex_);
   std::optional<Progress> last_progress_ GUARDED_BY(mutex_);  // From a probe since the last reply.

@@ -28,9 +28,10 @@ MemberTransport::MemberTransport(net::HttpClient& http, std::vector<std::string>
           endpoints_.size(), std::random_device()() % std::max<size_t>(endpoints_.size(), 1), get_system_clock())) {}
 
 Result<net::HttpResponse> MemberTransport::send_transaction(const MemberSelector::Attempt& attempt,
-                                                            std::string_view request, Duration timeout, const CallContext& context) {
-  if (attempt.probes_all_members) {
-    for (size_t index = 0; index < endpoints_.size(); ++index) probe_member(index);
+                                                            std::string_view request, Duration timeout,
+                                                            const CallContext& context) {
+  for (size_t step = 1; attempt.probes_other_members && step < endpoints_.size(); ++step) {
+    probe_member((attempt.index + step) % endpoints_.size());
   }
   const std::string& endpoint = endpoints_[attempt.index];
   const std::stop_source stop_source;

@@ -13,7 +13,8 @@ class MemberTransport {
   MemberSelector& get_selector() { return *selector_; }
   const std::vector<std::string>& get_endpoints() const { return endpoints_; }
   // `request` is a TxnRequest. Fails with kUnavailable, and an unknown outcome, as soon as `attempt` is slow and etcd
-  // is known to have elected another leader, or after `timeout`. While etcd is overloaded, that is kOverloadTimeout or more.
+  // is known to have elected another leader, or after `timeout`. While etcd is overloaded, that is kOverloadTimeout or
+  // more.
   Result<net::HttpResponse> send_transaction(const MemberSelector::Attempt& attempt, std::string_view request,
                                              Duration timeout, const CallContext& context);
 

@@ -159,7 +159,9 @@ class LeaderMonitor {
     for (const etcd::EtcdMember& member : members) {
       reads.push_back(start_request(http_, member.client_address, etcd::make_quorum_read_request(), make_context()));
     }
-    const auto is_leader_alive = [&] { return has_answered_ping(ping) || std::ranges::any_of(reads, has_answered_read); };
+    const auto is_leader_alive = [&] {
+      return has_answered_ping(ping) || std::ranges::any_of(reads, has_answered_read);
+    };
     const size_t quorum_size = ((members.size() + 1) / 2) + 1;
     if (probe_followers(members).size() < quorum_size) return;
     for (int tick = 0; tick < tick_count; ++tick) {

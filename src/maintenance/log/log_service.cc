@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bitset>
 #include <charconv>
 
 #include "base/metrics.h"
@@ -21,6 +22,10 @@ constexpr Duration kRequestTimeout = std::chrono::seconds(10);
 // An idle writer learns only from a read of the anchor that a restore has sealed the log.
 constexpr Duration kReloadInterval = std::chrono::seconds(5);
 constexpr Duration kExpiryInterval{50};
+// A service that keeps pausing moves to the end of the list.
+constexpr Duration kSlowPingDelay{100};
+constexpr size_t kRecentPingCount = 8;
+constexpr size_t kMaxSlowPingCount = 3;
 constexpr size_t kMaxWaitingRequestCount = 65536;
 constexpr uint64_t kMaxRequestSize = 256;
 
@@ -160,6 +165,12 @@ class ServiceRole {
   }
 
  private:
+  struct Watch {
+    std::string address;
+    SteadyClock::duration min_latency = SteadyClock::duration::max();
+    std::bitset<kRecentPingCount> slow_pings;
+  };
+
   static std::string format_key(const std::string& address) { return metadata::keys::kLogServices + address; }
 
   // Store nodes make this check themselves. The etcd of a metadata node starts with this process.
@@ -171,7 +182,15 @@ class ServiceRole {
   }
 
   Status watch_service(const std::string& address, const CallContext& context) {
-    if (http_.send(address, {"GET", kPingTarget}, context.with_timeout(kLogServiceTimeout))) return {};
+    if (watch_.address != address) watch_ = {address};
+    const auto start_time = SteadyClock::now();
+    const bool has_reply =
+        http_.send(address, {"GET", kPingTarget}, context.with_timeout(kLogServiceTimeout)).has_value();
+    const auto latency = SteadyClock::now() - start_time;
+    watch_.min_latency = std::min(watch_.min_latency, latency);
+    (watch_.slow_pings <<= 1).set(0, latency > watch_.min_latency + kSlowPingDelay);
+    if (has_reply && watch_.slow_pings.count() < kMaxSlowPingCount) return {};
+    watch_ = {};
     TRY(etcd_.execute({.on_success = {etcd::Delete{format_key(address)}}}, context));
     return {};
   }
@@ -206,6 +225,7 @@ class ServiceRole {
   etcd::KeyValueStore& etcd_;
   MetadataLog& log_;
   bool has_announced_ = false;
+  Watch watch_;
   Deadline reload_time_;
   Deadline later_log_check_time_;
 };
@@ -215,9 +235,8 @@ class ServiceRole {
 void run_log_service(const std::stop_token& stop_token, const LogServiceOptions& options, net::HttpClient& http,
                      etcd::KeyValueStore& etcd, MetadataLog& log) {
   ConfirmationQueue queue(log);
-  const net::HttpServerOptions server_options{.listen_address = options.listen_address,
-                                              .tls = options.tls,
-                                              .max_body_size = kMaxRequestSize};
+  const net::HttpServerOptions server_options{
+      .listen_address = options.listen_address, .tls = options.tls, .max_body_size = kMaxRequestSize};
   const auto server = net::HttpServer::start(server_options, [&queue](std::unique_ptr<net::PendingRequest> pending) {
     pending->accept(std::bind_front(&ConfirmationQueue::handle_request, &queue));
   });

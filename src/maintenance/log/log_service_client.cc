@@ -66,8 +66,7 @@ int LogServiceClient::wait_for_service(const std::string& address, const etcd::A
 int LogServiceClient::request_confirmation(const std::string& address, const etcd::LogPosition& record,
                                            const CallContext& context) {
   const Buffer body = Buffer::copy_from(as_byte_span(std::format("{} {}", record.sequence, record.id)));
-  const auto response =
-      http_.send(address, {"PUT", kConfirmTarget, {}, {body}}, context);
+  const auto response = http_.send(address, {"PUT", kConfirmTarget, {}, {body}}, context);
   if (!response) return kFailedStatus;
   if (response->headers.contains(kStandbyHeader)) {
     const MutexLock lock(mutex_);
@@ -78,15 +77,18 @@ int LogServiceClient::request_confirmation(const std::string& address, const etc
 
 // A service that has just failed is left out, and a slow one goes last.
 std::vector<std::string> LogServiceClient::list_candidates(const CallContext& context) {
+  // Without any address, there is nothing to do but wait for etcd.
+  CallContext listing_context = context;
   const bool lists_services = [&] {
     const MutexLock lock(mutex_);
     if (!needs_listing_ || SteadyClock::now() < next_listing_time_) return false;
     // The first calls all list, or each would find no service and append by itself.
-    if (!addresses_.empty()) next_listing_time_ = make_deadline(kMinListingInterval);
+    if (addresses_.empty()) return true;
+    next_listing_time_ = make_deadline(kMinListingInterval);
+    listing_context = context.with_timeout(kLogServiceTimeout);
     return true;
   }();
-  const auto listed = lists_services ? list_log_services(etcd_, context.with_timeout(kLogServiceTimeout))
-                                     : Result<std::vector<std::string>>();
+  const auto listed = lists_services ? list_log_services(etcd_, listing_context) : Result<std::vector<std::string>>();
   const MutexLock lock(mutex_);
   if (lists_services && listed) {
     addresses_ = *listed;

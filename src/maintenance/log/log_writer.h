@@ -83,7 +83,8 @@ class LogWriter {
   std::optional<SegmentProposal> proposal_ GUARDED_BY(cache_mutex_);
   std::deque<etcd::LogPosition> recent_records_ GUARDED_BY(cache_mutex_);  // Appended by this writer; oldest first.
   etcd::Sequence deleted_sequence_ GUARDED_BY(cache_mutex_) = 0;           // Those before it are gone from etcd.
-  // The segment that find_record() has read last. A burst that another writer has appended asks for each of its records.
+  // The segment that find_record() has read last. A burst that another writer has appended asks for each of its
+  // records.
   std::optional<LogSegment> read_segment_ GUARDED_BY(cache_mutex_);
   std::vector<etcd::LogPosition> read_segment_records_ GUARDED_BY(cache_mutex_);
   // etcd may hold appended records that `recent_records_` lacks.

@@ -49,7 +49,8 @@ TEST_F(LeaderChangeTest, HeldRequestEndsWhenAProbeFindsANewTerm) {
   MemberSelector& selector = transport.get_selector();
   selector.report_reply(selector.start_attempt(), term_++);
   holds_reads_ = true;
-  const auto result = transport.send_transaction(selector.start_attempt(), "", std::chrono::minutes(1), net::make_test_context());
+  const auto result =
+      transport.send_transaction(selector.start_attempt(), "", std::chrono::minutes(1), net::make_test_context());
   ASSERT_TRUE(has_error_code(result, ErrorCode::kUnavailable));
   EXPECT_TRUE(result.error().message.contains("leader changed")) << result.error().message;
 }

@@ -73,17 +73,60 @@ TEST_F(MemberSelectorTest, SilentMemberHasOneProbeAtATime) {
   const auto attempt = selector.start_attempt();
   ASSERT_EQ(selector.start_election_probe(attempt), 1);
   for (int count = 0; count < 3; ++count) {
-    clock.advance(200ms);
+    clock.advance(300ms);
     ASSERT_EQ(selector.start_election_probe(attempt), 2);
     selector.report_status(2, std::nullopt, 1ms);
   }
 }
 
+TEST_F(MemberSelectorTest, StalledClusterIsProbedEvery100MillisecondsAndThenLessOften) {
+  EXPECT_EQ(count_probes(600ms, 0ms), 6);
+  clock.advance(5s);
+  EXPECT_LE(count_probes(8s, 0ms), 24);
+}
+
 TEST_F(MemberSelectorTest, BusyClusterGetsFewProbes) {
-  EXPECT_EQ(count_probes(400ms, 1ms), 0);
-  EXPECT_EQ(count_probes(1200ms, 1ms), 2);
-  EXPECT_EQ(count_probes(1200ms, 1ms), 0);
-  EXPECT_EQ(count_probes(5s, 1s), 2);
+  EXPECT_EQ(count_probes(1200ms, 300ms), 1);
+  EXPECT_EQ(count_probes(1200ms, 300ms), 0);
+  EXPECT_EQ(count_probes(5s, 1s), 1);
+}
+
+TEST_F(MemberSelectorTest, ClusterIsOverloadedOnlyAtAHighRateOfEntries) {
+  const auto attempt = selector.start_attempt();
+  for (const uint64_t applied_index : {0, 400, 800}) {
+    clock.advance(1s);
+    selector.report_status(1, ProbeResult{kTerm, false, applied_index}, 1ms);
+    EXPECT_FALSE(selector.is_overloaded(attempt));
+  }
+  clock.advance(100ms);
+  selector.report_status(1, ProbeResult{kTerm, false, 1200}, 1ms);
+  EXPECT_TRUE(selector.is_overloaded(attempt));
+  selector.report_status(1, ProbeResult{kTerm + 1, true, 1201}, 1ms);
+  EXPECT_FALSE(selector.is_overloaded(attempt));
+}
+
+TEST_F(MemberSelectorTest, ClusterIsOverloadedWhileNoOtherMemberAnswers) {
+  const auto attempt = selector.start_attempt();
+  for (const size_t index : {1, 2}) {
+    EXPECT_FALSE(selector.is_overloaded(attempt));
+    clock.advance(300ms);
+    ASSERT_EQ(selector.start_election_probe(attempt), index);
+  }
+  EXPECT_TRUE(selector.is_overloaded(attempt));
+  selector.report_status(2, ProbeResult{kTerm, false}, 1ms);
+  EXPECT_FALSE(selector.is_overloaded(attempt));
+}
+
+TEST_F(MemberSelectorTest, SearchForTheLeaderWaitsForTheEndOfABurst) {
+  for (int count = 0; count < 3; ++count) {
+    const auto attempt = selector.start_attempt();
+    EXPECT_FALSE(attempt.probes_other_members);
+    clock.advance(2s);
+    selector.report_reply(attempt, kTerm);
+  }
+  clock.advance(1s);
+  EXPECT_TRUE(selector.start_attempt().probes_other_members);
+  EXPECT_FALSE(selector.start_attempt().probes_other_members);
 }
 
 TEST_F(MemberSelectorTest, TermFallsWithANewClusterButNotWithALateReply) {
