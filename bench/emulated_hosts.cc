@@ -55,8 +55,9 @@ class EmulatedHost {
 
   Status run_operation(const std::string& operation, const CallContext& context) {
     if (operation == "register") return register_host(context);
-    if (operation == "open-own") return open_file(name_, context);
-    if (operation == "open-shared") return open_file("shared", context);
+    if (operation == "open-own") return open_file(name_, /*pins_head=*/true, context);
+    if (operation == "open-shared") return open_file("shared", /*pins_head=*/true, context);
+    if (operation == "read-shared") return open_file("shared", /*pins_head=*/false, context);
     if (operation == "commit") return commit_revision(context);
     if (operation == "check-commit") return check_commit(context);
     if (operation != "close") return make_error(ErrorCode::kInvalidArgument, "unknown operation {}", operation);
@@ -71,10 +72,11 @@ class EmulatedHost {
     return {};
   }
 
-  Status open_file(const std::string& name, const CallContext& context) {
+  Status open_file(const std::string& name, bool pins_head, const CallContext& context) {
     const metadata::InodeId directory_id = TRY(names_->lookup({metadata::kRootInodeId, "checkpoints"}, context)).id;
     const metadata::EntryName entry{directory_id, name};
-    file_ = TRY(session_->pin_head(TRY(names_->lookup(entry, context)).id, {&entry, 1}, context));
+    file_ = {.inode = TRY(names_->lookup(entry, context))};
+    if (pins_head) file_ = TRY(session_->pin_head(file_.inode.id, {&entry, 1}, context));
     return {};
   }
 

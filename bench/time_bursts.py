@@ -19,8 +19,8 @@ from harness.processes import get_cpu_seconds
 
 HOSTS_PER_PROCESS = 250
 START_DELAY_NANOSECONDS = 500_000_000
-# A host sends a heartbeat at this interval, and a spare upload pin has expired by then.
-SETTLING_SECONDS = 5
+# A spare upload pin has expired by then.
+SETTLING_SECONDS = 1.5
 REPORTED_COUNTERS = {
     "etcd_transaction_seconds_count": "transactions",
     "etcd_retries": "resends",
@@ -74,7 +74,9 @@ def start_fleet(cluster: Cluster, host_count: int) -> Iterator[Fleet]:
         processes = []
         for first_index in range(0, host_count, HOSTS_PER_PROCESS):
             command = [program, cluster.config_path, first_index, min(HOSTS_PER_PROCESS, host_count - first_index)]
-            process = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            process = subprocess.Popen(
+                list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+            )
             processes.append(stack.enter_context(process))
             stack.callback(process.kill)
         yield Fleet(cluster, processes)
@@ -90,7 +92,8 @@ def report_bursts(binary: Path, host_count: int, contending_host_count: int) -> 
         with start_fleet(cluster, host_count) as fleet:
             fleet.report_burst("registrations", "register", host_count)
             fleet.run_operation("open-own", host_count)
-            fleet.report_burst("commits to separate files", "commit", host_count)
+            fleet.report_burst("first commits to separate files", "commit", host_count)
+            fleet.report_burst("later commits to separate files", "commit", host_count)
             fleet.run_operation("check-commit", host_count)
             fleet.run_operation("close", host_count)
             fleet.report_burst("first opens of one file", "open-shared", host_count)
@@ -98,6 +101,8 @@ def report_bursts(binary: Path, host_count: int, contending_host_count: int) -> 
             fleet.run_operation("check-commit", contending_host_count)
             fleet.run_operation("close", host_count)
             fleet.report_burst("later opens of one file", "open-shared", host_count)
+            fleet.run_operation("close", host_count)
+            fleet.report_burst("lookups of those opens alone", "read-shared", host_count)
 
 
 def main() -> None:

@@ -5,22 +5,26 @@ Two hosts open, write, sync and close in a loop. Each file is then read through 
 
 import argparse
 import contextlib
+import http.client
+import json
 import multiprocessing
 import os
 import signal
+import ssl
 import statistics
 import time
 from collections.abc import Callable, Iterator
 from multiprocessing.connection import Connection
 from pathlib import Path
+from typing import Any
 
 from harness.cluster import BINARY, Cluster
 from harness.processes import wait_until
-from tests.integration.support.etcd_members import Etcd, list_log_services, list_metadata_problems
 
 PAGE_SIZE = 4096
 CYCLE_INTERVAL_SECONDS = 0.02
-FAULT_SECONDS = 4
+SETTLING_SECONDS = 1.5
+FAULT_SECONDS = 3.5
 PAUSING_SECONDS = 14
 
 
@@ -59,10 +63,27 @@ def record_cycles(cluster: Cluster) -> Iterator[list[tuple[float, float]]]:
             raise RuntimeError(f"file {index} differs from what was written")
 
 
-def move_leadership(etcd: Etcd, name: str) -> None:
-    leader = wait_until(etcd.find_leader, "a leader")
-    if leader != name:
-        etcd.call(leader, "maintenance/transfer-leadership", targetID=etcd.get_member_id(name))
+def call_etcd(cluster: Cluster, name: str, method: str, **request: object) -> Any:
+    tls = cluster.get_tls_files()
+    context = ssl.create_default_context(cafile=tls["ca_file"])
+    context.load_cert_chain(tls["certificate_file"], tls["key_file"])
+    address = cluster.get_node(name)["address"]
+    with contextlib.closing(http.client.HTTPSConnection(address, context=context, timeout=10)) as connection:
+        connection.request("POST", f"/v3/maintenance/{method}", json.dumps(request))
+        return json.load(connection.getresponse())
+
+
+def select_victim(cluster: Cluster) -> str:
+    """Returns the node of the primary log service, if the release has one, and makes it etcd's leader."""
+    wait_until(lambda: cluster.run_with_config("status", check=False).returncode == 0, "a healthy cluster")
+    time.sleep(SETTLING_SECONDS)
+    names = [node["name"] for node in cluster.list_nodes("meta")]
+    victim = max(names, key=lambda name: cluster.get_metric(name, "log_service_is_primary"))
+    victim_id = call_etcd(cluster, victim, "status")["header"]["member_id"]
+    for name in names:
+        call_etcd(cluster, name, "transfer-leadership", targetID=victim_id)  # A follower refuses.
+    time.sleep(SETTLING_SECONDS)
+    return victim
 
 
 def freeze_process(pid: int, pause_seconds: float, run_seconds: float = 0, total_seconds: float = 0) -> None:
@@ -102,23 +123,18 @@ def list_faults(cluster: Cluster) -> dict[str, Callable[[str], object]]:
 
 
 def report_fault(cluster: Cluster, title: str, inject_fault: Callable[[str], object]) -> None:
-    etcd = Etcd(cluster)
-    wait_until(lambda: not list_metadata_problems(cluster), "healthy metadata nodes")
-    # Release 0.4.0 has no log service.
-    wait_until(lambda: len(list_log_services(cluster)) == len(cluster.get_log_service_addresses()), "the log services")
-    name = [*list_log_services(cluster), "meta-0"][0]
-    move_leadership(etcd, name)
-    time.sleep(1.5)
-    initial_term = int(etcd.get_status(name)["raftTerm"])
+    name = select_victim(cluster)
+    initial_term = int(call_etcd(cluster, name, "status")["raftTerm"])
     with record_cycles(cluster) as cycles:
         start_time = time.monotonic()
         inject_fault(name)
         time.sleep(1)
+    term_count = int(call_etcd(cluster, name, "status")["raftTerm"]) - initial_term
     median = statistics.median(end - start for start, end in cycles)
     last_slow_time = max((end for start, end in cycles if end - start > 0.25), default=start_time)
     print(
         f"{title}: longest cycle {max(end - start for start, end in cycles):.2f} s, median {median:.3f} s, none over "
-        f"0.25 s after {last_slow_time - start_time:.1f} s, {int(etcd.get_status(name)['raftTerm']) - initial_term} terms",
+        f"0.25 s after {last_slow_time - start_time:.1f} s, {term_count} terms",
         flush=True,
     )
 

@@ -123,7 +123,9 @@ struct EtcdClient::State {
       if (!attempts.record_error(attempt.index, result.error(), member_count)) return result;
       transport->get_selector().report_failure(attempt);
       ++disruption_count;
-      if (SteadyClock::now() >= attempt.start_time + attempts.timeout && ++attempts.timeout_count % member_count == 0) {
+      // Before its first reply a client sends no probe, and so cannot tell that etcd is overloaded.
+      if (SteadyClock::now() >= attempt.start_time + attempts.timeout &&
+          (++attempts.timeout_count % member_count == 0 || attempt.term == 0)) {
         attempts.timeout = std::min(2 * attempts.timeout, kMaxAttemptTimeout);
       }
       if (--remaining_count == 0 || context.is_expired()) {

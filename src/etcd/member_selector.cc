@@ -104,7 +104,7 @@ void MemberSelector::report_failure(const Attempt& attempt) {
 void MemberSelector::report_status(size_t index, std::optional<ProbeResult> status, SteadyClock::duration latency) {
   const MutexLock lock(mutex_);
   const Deadline next_time =
-      clock_.now() + std::min<SteadyClock::duration>(kProbeLatencyFactor * latency, kMaxProbeDelay);
+      clock_.now() + std::min<SteadyClock::duration>(kProbeLatencyFactor * latency, kOverloadTimeout);
   if (std::exchange(members_[index].next_probe_time, next_time) == Deadline::max() && status) {
     next_probe_time_ = std::max(next_time, clock_.now() - latency + probe_interval_);
   }

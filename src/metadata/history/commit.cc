@@ -260,7 +260,7 @@ class Committer {
     static auto& waits = get_counter("commit_waits", "Commit attempts that took a waiter key, as on a contended file");
     waits.Increment();
     const InodeId id = target_.inode_id;
-    if (!waiter_ || waiter_->get_inode_id() != id) waiter_.emplace(environment_.registry, id);
+    if (!waiter_ || waiter_->get_inode_id() != id) waiter_.emplace(environment_.registry, id, start_revision_);
     const auto result = TRY(etcd_.execute({make_conditions(), {etcd::Put{waiter_->get_key()}}}, context_));
     if (!result.succeeded) return std::nullopt;
     if (start_revision_ == 0) start_revision_ = result.revision - 1;

@@ -21,7 +21,8 @@ std::string format_removal_waiter_prefix(InodeId id);
 // The waiter key of one commit. Destruction deletes it in the background, before any pin that is released later.
 class CommitWaiter {
  public:
-  CommitWaiter(PinRegistry& registry, InodeId id);
+  // etcd must have reached `known_revision`, which may be 0.
+  CommitWaiter(PinRegistry& registry, InodeId id, etcd::Sequence known_revision);
   ~CommitWaiter();
   CommitWaiter(const CommitWaiter&) = delete;
   CommitWaiter& operator=(const CommitWaiter&) = delete;

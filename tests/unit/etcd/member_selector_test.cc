@@ -88,7 +88,7 @@ TEST_F(MemberSelectorTest, StalledClusterIsProbedEvery100MillisecondsAndThenLess
 TEST_F(MemberSelectorTest, BusyClusterGetsFewProbes) {
   EXPECT_EQ(count_probes(1200ms, 300ms), 1);
   EXPECT_EQ(count_probes(1200ms, 300ms), 0);
-  EXPECT_EQ(count_probes(5s, 1s), 1);
+  EXPECT_EQ(count_probes(5s, 1s), 2);
 }
 
 TEST_F(MemberSelectorTest, ClusterIsOverloadedOnlyAtAHighRateOfEntries) {

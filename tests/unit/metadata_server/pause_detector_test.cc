@@ -17,7 +17,8 @@ TEST(PauseDetector, FindsRepeatedPausesWithinOneWindow) {
 TEST(PauseDetector, IgnoresOneBurstAndRarePauses) {
   PauseDetector detector;
   for (size_t index = 0; index < 3 * kWindowSize; ++index) {
-    EXPECT_FALSE(detector.add_sample(index < kWindowSize / 2 || index % PauseDetector::kSamplesPerPeriod == 0)) << index;
+    EXPECT_FALSE(detector.add_sample(index < kWindowSize / 2 || index % PauseDetector::kSamplesPerPeriod == 0))
+        << index;
   }
 }
 
