@@ -77,7 +77,7 @@ def select_victim(cluster: Cluster) -> str:
     """Returns the node of the primary log service, if the release has one, and makes it etcd's leader."""
     wait_until(lambda: cluster.run_with_config("status", check=False).returncode == 0, "a healthy cluster")
     time.sleep(SETTLING_SECONDS)
-    names = [node["name"] for node in cluster.list_nodes("meta")]
+    names: list[str] = [node["name"] for node in cluster.list_nodes("meta")]
     victim = max(names, key=lambda name: cluster.get_metric(name, "log_service_is_primary"))
     victim_id = call_etcd(cluster, victim, "status")["header"]["member_id"]
     for name in names:
