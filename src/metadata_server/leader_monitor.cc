@@ -44,6 +44,16 @@ Reply start_request(net::HttpClient& http, const std::string& address, net::Http
   return reply;
 }
 
+std::vector<Reply> start_requests(net::HttpClient& http, std::span<const etcd::EtcdMember> members,
+                                  const net::HttpRequest& request, const CallContext& context) {
+  std::vector<Reply> replies;
+  replies.reserve(members.size());
+  for (const etcd::EtcdMember& member : members) {
+    replies.push_back(start_request(http, member.client_address, request, context));
+  }
+  return replies;
+}
+
 bool wait_for_reply(const Reply& reply, int tick_count) {
   for (int tick = 0; tick < tick_count; ++tick) {
     if (reply.wait_for(kTick) == std::future_status::ready) return true;
@@ -140,8 +150,7 @@ class LeaderMonitor {
 
   // Returns those of `members` that answer promptly.
   std::vector<Follower> probe_followers(std::span<const etcd::EtcdMember> members) const {
-    std::vector<Reply> replies;
-    for (const etcd::EtcdMember& member : members) replies.push_back(start_probe(member.client_address));
+    const std::vector<Reply> replies = start_requests(http_, members, etcd::make_probe_request(), make_context());
     std::vector<Follower> followers;
     for (size_t index = 0; index < members.size(); ++index) {
       if (!wait_for_reply(replies[index], kSlowTickCount)) continue;
@@ -155,10 +164,7 @@ class LeaderMonitor {
   void replace_silent_leader(const Reply& ping, int tick_count) {
     const auto members =
         select_followers(query_listed_members(http_, options_.peer_address, make_context()), leader_->id);
-    std::vector<Reply> reads;
-    for (const etcd::EtcdMember& member : members) {
-      reads.push_back(start_request(http_, member.client_address, etcd::make_quorum_read_request(), make_context()));
-    }
+    const std::vector<Reply> reads = start_requests(http_, members, etcd::make_quorum_read_request(), make_context());
     const auto is_leader_alive = [&] {
       return has_answered_ping(ping) || std::ranges::any_of(reads, has_answered_read);
     };
@@ -233,10 +239,7 @@ void resign_leadership(net::HttpClient& http, const MetadataServerOptions& optio
   if (!own || own->leader_id != own->member_id) return;
   // The leader drops proposals until its successor has the whole log, so that must be the first to answer a read.
   const auto followers = select_followers(query_listed_members(http, options.peer_address, context), own->member_id);
-  std::vector<Reply> reads;
-  for (const etcd::EtcdMember& member : followers) {
-    reads.push_back(start_request(http, member.client_address, etcd::make_quorum_read_request(), context));
-  }
+  const std::vector<Reply> reads = start_requests(http, followers, etcd::make_quorum_read_request(), context);
   for (bool is_last_check = false; !is_last_check; std::this_thread::sleep_for(Duration(1))) {
     is_last_check = std::ranges::all_of(reads, is_ready);
     const auto first = std::ranges::find_if(reads, has_answered_read);
