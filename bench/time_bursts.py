@@ -93,6 +93,7 @@ def report_bursts(binary: Path, host_count: int, contending_host_count: int) -> 
             fleet.report_burst("registrations", "register", host_count)
             fleet.run_operation("open-own", host_count)
             fleet.report_burst("first commits to separate files", "commit", host_count)
+            fleet.run_operation("open-own", host_count)
             fleet.report_burst("later commits to separate files", "commit", host_count)
             fleet.run_operation("check-commit", host_count)
             fleet.run_operation("close", host_count)
@@ -103,6 +104,8 @@ def report_bursts(binary: Path, host_count: int, contending_host_count: int) -> 
             fleet.report_burst("later opens of one file", "open-shared", host_count)
             fleet.run_operation("close", host_count)
             fleet.report_burst("lookups of those opens alone", "read-shared", host_count)
+        names = [node["name"] for node in cluster.list_nodes("meta")]
+        print(f"{sum(cluster.get_metric(name, 'meta_leader_replacements_total') for name in names):.0f} elections")
 
 
 def main() -> None:

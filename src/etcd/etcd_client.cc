@@ -164,7 +164,7 @@ struct EtcdClient::State {
                             "etcd at {} has gone back from sequence {} to {}; waiting for `sparsefs metadata restore`",
                             endpoint, seen_revision, reply.result.revision);
         }
-        if (logged) logged->extract_record(reply.result);
+        if (logged) extend_chain({known.generation.random_id, logged->extract_record(reply.result)});
         return verify_checksums(std::move(reply.result), endpoint);
       }
       KnownGeneration current{TRY(decode_restore_generation(*reply.changed_generation)), *reply.changed_generation};
@@ -182,6 +182,18 @@ struct EtcdClient::State {
       }
       known_generation = std::move(current);
     }
+  }
+
+  void extend_chain(RecordChain next) {
+    if (next.records.empty()) return;
+    const MutexLock lock(mutex);
+    chain.extend(std::move(next));
+  }
+
+  RecordChain take_chain(const LogPosition& last_record) {
+    const MutexLock lock(mutex);
+    if (chain.records.empty() || chain.records.back().position != last_record) return {};
+    return std::exchange(chain, {});
   }
 
   Status check_availability() {
@@ -210,6 +222,7 @@ struct EtcdClient::State {
   std::atomic<uint64_t> last_term = 0;      // Likewise.
   std::atomic<uint64_t> disruption_count = 0;
   Status availability GUARDED_BY(mutex);
+  RecordChain chain GUARDED_BY(mutex);  // Since the last confirmation.
   LogConfirmer confirmer;
   std::atomic<uint64_t> unconfirmed_record_count = 0;
 };
@@ -239,8 +252,9 @@ Status EtcdClient::confirm_record(const TransactionResult& result, const CallCon
   const ScopedTimer timer(latency);
   const std::shared_ptr<MemberTransport> transport = state_->get_transport();
   MemberSelector& selector = transport->get_selector();
-  TRY(state_->confirmer({{result.revision, result.record_id}, selector.get_last_latency(), selector.get_recent_term()},
-                        context));
+  const LogPosition position{result.revision, result.record_id};
+  TRY(state_->confirmer(
+      {position, selector.get_last_latency(), selector.get_recent_term(), state_->take_chain(position)}, context));
   state_->unconfirmed_record_count = 0;
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/hash.h"
@@ -89,7 +90,7 @@ Result<LogRecordBody> decode_log_record_body(std::string_view id, std::string_vi
 
 void add_log_record(const std::string& id, const LogRecordBody& body, std::vector<Operation>& branch) {
   branch.emplace_back(Put{kLogRecordPrefix + id, encode_log_record_body(id, body)});
-  branch.emplace_back(Put{kLogCounterKey});
+  branch.emplace_back(Put{kLogCounterKey, id});
 }
 
 LoggedTransaction::LoggedTransaction(const Transaction& original, Sequence known_sequence) : original_(original) {
@@ -100,15 +101,39 @@ LoggedTransaction::LoggedTransaction(const Transaction& original, Sequence known
     if (!logged_) logged_ = original;
     std::string& id = is_success ? success_id_ : failure_id_;
     id = generate_log_record_id(known_sequence);
-    add_log_record(id, body, is_success ? logged_->on_success : logged_->on_failure);
+    std::vector<Operation>& branch = is_success ? logged_->on_success : logged_->on_failure;
+    if (branch.size() < kMaxOperationCount) branch.emplace_back(Get{kLogCounterKey});
+    add_log_record(id, body, branch);
   }
 }
 
-void LoggedTransaction::extract_record(TransactionResult& result) const {
+std::vector<LogRecord> LoggedTransaction::extract_record(TransactionResult& result) const {
   result.record_id = result.succeeded ? success_id_ : failure_id_;
   const size_t operation_count = (result.succeeded ? original_.on_success : original_.on_failure).size();
+  std::vector<LogRecord> records;
+  // Only the read of the counter has a result with a key.
+  if (!result.record_id.empty() && operation_count < result.results.size() &&
+      !result.results[operation_count].empty()) {
+    const KeyValue& counter = result.results[operation_count].front();
+    const auto& put =
+        std::get<Put>((result.succeeded ? logged_->on_success : logged_->on_failure)[operation_count + 1]);
+    if (put.value.size() <= RecordChain::kMaxBodySize) {
+      records = {{{counter.mod_revision, counter.value}}, {{result.revision, result.record_id}, put.value}};
+    }
+  }
   result.results.resize(std::min(operation_count, result.results.size()));
   result.counts.resize(result.results.size());
+  return records;
+}
+
+void RecordChain::extend(RecordChain next) {
+  if (records.empty() || next.records.empty() || generation_id != next.generation_id ||
+      records.back().position != next.records.front().position) {
+    *this = std::move(next);
+    return;
+  }
+  std::ranges::move(next.records | std::views::drop(1), std::back_inserter(records));
+  if (records.size() > kMaxRecordCount) records.erase(records.begin(), records.end() - kMaxRecordCount);
 }
 
 bool is_confirmed_branch(const Transaction& transaction, bool is_success) {

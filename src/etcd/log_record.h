@@ -14,7 +14,7 @@ inline constexpr uint64_t kMinLogFormatVersion = 5;
 
 // The key of a record is this prefix and its ID.
 inline constexpr const char* kLogRecordPrefix = "sparsefs-log/";
-// Written with each record, so its version counts them.
+// Written with each record, so its version counts them. Its value is the ID of the last one.
 inline constexpr const char* kLogCounterKey = "sparsefs-log-counter";
 
 // Two etcd clusters that descend from one disk can issue the same sequence, but not with the same ID.
@@ -25,11 +25,32 @@ struct LogPosition {
   bool operator==(const LogPosition&) const = default;
 };
 
+struct LogRecord {
+  LogPosition position;
+  std::string body;  // See decode_log_record_body().
+
+  bool operator==(const LogRecord&) const = default;
+};
+
+// Records of one client with no other record between them. A log that ends with one of them can take the later ones
+// without a read from etcd.
+struct RecordChain {
+  static constexpr size_t kMaxRecordCount = 8;
+  static constexpr size_t kMaxBodySize = 4 * kKiB;
+
+  std::string generation_id;       // RestoreGeneration::random_id.
+  std::vector<LogRecord> records;  // Oldest first. The first may be another client's, and its body may be left out.
+
+  // Appends `next` if that starts with the last record, and otherwise replaces this chain. Keeps the newest records.
+  void extend(RecordChain next);
+};
+
 // A record that a client waits for, and what the client has seen of etcd, which a log service needs too.
 struct AwaitedRecord {
   LogPosition position;
   Duration etcd_latency{0};    // Of the attempt that wrote it.
   uint64_t election_term = 0;  // The Raft term if it has just begun, and otherwise 0.
+  RecordChain chain;           // Empty, or ends with this record.
 };
 
 // The value of a record's key.
@@ -67,8 +88,9 @@ class LoggedTransaction {
   LoggedTransaction(const Transaction& original, Sequence known_sequence);
 
   const Transaction& get_transaction() const { return logged_ ? *logged_ : original_; }
-  // Turns the result of get_transaction() into that of the original, with its `record_id`.
-  void extract_record(TransactionResult& result) const;
+  // Turns the result of get_transaction() into that of the original, with its `record_id`. Returns the record before
+  // that one and that one, or nothing if the branch had no room for the read that this needs.
+  std::vector<LogRecord> extract_record(TransactionResult& result) const;
 
  private:
   const Transaction& original_;

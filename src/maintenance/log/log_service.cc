@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <bitset>
-#include <charconv>
 
 #include "base/metrics.h"
 #include "metadata/keys.h"
@@ -27,15 +26,16 @@ constexpr Duration kSlowPingDelay{100};
 constexpr size_t kRecentPingCount = 8;
 constexpr size_t kMaxSlowPingCount = 3;
 constexpr size_t kMaxWaitingRequestCount = 65536;
-constexpr uint64_t kMaxRequestSize = 256;
+constexpr uint64_t kMaxRequestSize = 2 * etcd::RecordChain::kMaxRecordCount * etcd::RecordChain::kMaxBodySize;
 
-std::optional<etcd::LogPosition> parse_position(const net::HttpBody& body) {
-  const std::string_view text = body.empty() ? "" : as_string_view(body.front().span());
-  etcd::LogPosition position;
-  const char* end = std::from_chars(text.begin(), text.end(), position.sequence).ptr;
-  if (position.sequence == 0 || end == text.end() || *end != ' ') return std::nullopt;
-  position.id.assign(end + 1, text.end());
-  return position;
+std::optional<etcd::AwaitedRecord> parse_awaited_record(const net::HttpRequest& request) {
+  auto records = decode_log_segment(request.body.empty() ? ByteSpan() : request.body.front().span());
+  if (!records || records->empty() || records->back().position.sequence == 0) return std::nullopt;
+  etcd::AwaitedRecord record{records->back().position};
+  if (const auto header = request.headers.find(kGenerationHeader); header != request.headers.end()) {
+    record.chain = {header->second, *std::move(records)};
+  }
+  return record;
 }
 
 // The requests that wait for an append. One thread confirms them in order, so the first one's append covers the rest.
@@ -57,10 +57,11 @@ class ConfirmationQueue {
   void handle_request(const net::HttpRequest& request, net::HttpResponder respond) EXCLUDES(mutex_) {
     if (request.target == kPingTarget) return respond({});
     if (request.target != kConfirmTarget) return respond({.status = 404});
-    std::optional<etcd::LogPosition> record = parse_position(request.body);
+    std::optional<etcd::AwaitedRecord> record = parse_awaited_record(request);
     if (!record) return respond({.status = 400});
     const MutexLock lock(mutex_);
     if (requests_.size() >= kMaxWaitingRequestCount) return respond({.status = kPendingStatus});
+    if (!requests_.empty()) record->chain = {};  // One read from etcd serves all that wait.
     requests_.push_back({*std::move(record), std::move(respond), make_deadline(kMaxReplyDelay - kExpiryInterval)});
     request_condition_.notify_one();
     if (std::exchange(is_expiry_paused_, false)) expiry_condition_.notify_one();
@@ -70,7 +71,7 @@ class ConfirmationQueue {
 
  private:
   struct Request {
-    etcd::LogPosition record;
+    etcd::AwaitedRecord record;
     net::HttpResponder respond;
     Deadline reply_time;
   };
@@ -85,7 +86,7 @@ class ConfirmationQueue {
   void confirm_requests(const std::stop_token& stop_token) EXCLUDES(mutex_) {
     const ContextFactory contexts(kRequestTimeout, Priority::kCommit, stop_token);
     for (;;) {
-      etcd::LogPosition record;
+      etcd::AwaitedRecord record;
       {
         const MutexLock lock(mutex_);
         while (requests_.empty() && !stop_token.stop_requested()) request_condition_.wait(mutex_);
@@ -93,12 +94,13 @@ class ConfirmationQueue {
         record = requests_.front().record;
       }
       const Result<LogWriter*> writer = log_.open_writer(contexts.make_context());
-      const Status status =
-          writer.and_then([&](LogWriter* opened) { return opened->confirm_record(record, contexts.make_context()); });
+      const Status status = writer.and_then([&](LogWriter* opened) {
+        return opened->confirm_record(record.position, contexts.make_context(), record.chain);
+      });
       {
         const MutexLock lock(mutex_);
         has_failed_ = has_error_code(status, ErrorCode::kUnavailable);
-        if (!requests_.empty() && requests_.front().record == record) {
+        if (!requests_.empty() && requests_.front().record.position == record.position) {
           answer_first_request(status                                        ? kConfirmedStatus
                                : has_error_code(status, ErrorCode::kNoSpace) ? kNoSpaceStatus
                                                                              : kFailedStatus);

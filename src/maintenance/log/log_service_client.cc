@@ -1,5 +1,6 @@
 #include "maintenance/log/log_service_client.h"
 
+#include "maintenance/log/log_state.h"
 #include "metadata/log_keys.h"
 #include "metadata/session/pins.h"
 
@@ -57,16 +58,19 @@ int LogServiceClient::wait_for_service(const std::string& address, const etcd::A
     if (!has_reply) return kFailedStatus;
   }
   for (const Deadline deadline = make_deadline(kMaxPendingTime + allowance);;) {
-    const int status =
-        request_confirmation(address, record.position, context.with_timeout(kLogServiceTimeout + allowance));
+    const int status = request_confirmation(address, record, context.with_timeout(kLogServiceTimeout + allowance));
     if (status != kPendingStatus || SteadyClock::now() >= deadline) return status;
   }
 }
 
-int LogServiceClient::request_confirmation(const std::string& address, const etcd::LogPosition& record,
+int LogServiceClient::request_confirmation(const std::string& address, const etcd::AwaitedRecord& record,
                                            const CallContext& context) {
-  const Buffer body = Buffer::copy_from(as_byte_span(std::format("{} {}", record.sequence, record.id)));
-  const auto response = http_.send(address, {"PUT", kConfirmTarget, {}, {body}}, context);
+  net::HttpRequest request{"PUT", kConfirmTarget, {}, {encode_log_segment(std::array{LogRecord{record.position}})}};
+  if (!record.chain.records.empty()) {
+    request.headers[kGenerationHeader] = record.chain.generation_id;
+    request.body = {encode_log_segment(record.chain.records)};
+  }
+  const auto response = http_.send(address, std::move(request), context);
   if (!response) return kFailedStatus;
   if (response->headers.contains(kStandbyHeader)) {
     const MutexLock lock(mutex_);

@@ -8,11 +8,13 @@
 #include "etcd/log_record.h"
 #include "net/http_client.h"
 
-// The protocol of a log service. `PUT /confirm` has the body "SEQUENCE ID", and `GET /ping` none.
+// The protocol of a log service. `PUT /confirm` has a segment as its body, whose last record is the awaited one. With
+// kGenerationHeader, the segment is an etcd::RecordChain. `GET /ping` has no body.
 namespace sparsefs::maintenance {
 
 inline constexpr const char* kConfirmTarget = "/confirm";
 inline constexpr const char* kPingTarget = "/ping";
+inline constexpr const char* kGenerationHeader = "sparsefs-generation";
 inline constexpr int kConfirmedStatus = 200;
 inline constexpr int kPendingStatus = 202;  // The append is still running; ask again.
 inline constexpr int kFailedStatus = 503;
@@ -38,7 +40,7 @@ class LogServiceClient {
   // Both return the HTTP status, which is kFailedStatus if there was no reply.
   int wait_for_service(const std::string& address, const etcd::AwaitedRecord& record, const CallContext& context)
       EXCLUDES(mutex_);
-  int request_confirmation(const std::string& address, const etcd::LogPosition& record, const CallContext& context)
+  int request_confirmation(const std::string& address, const etcd::AwaitedRecord& record, const CallContext& context)
       EXCLUDES(mutex_);
   std::vector<std::string> list_candidates(const CallContext& context) EXCLUDES(mutex_);
 

@@ -12,12 +12,7 @@
 // the rest. docs/metadata.md has the protocol, and docs/formats.md the encodings.
 namespace sparsefs::maintenance {
 
-struct LogRecord {
-  etcd::LogPosition position;
-  std::string body;  // See etcd::decode_log_record_body().
-
-  bool operator==(const LogRecord&) const = default;
-};
+using etcd::LogRecord;
 
 // One chunk of consecutive records.
 struct LogSegment {

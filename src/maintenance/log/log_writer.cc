@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "base/metrics.h"
 #include "etcd/restore_generation.h"
 #include "maintenance/log/log_replay.h"
@@ -48,13 +46,15 @@ Result<size_t> add_log_segment(store::ChunkStore& store, std::span<const LogReco
   return records.size();
 }
 
-Status LogWriter::confirm_record(const etcd::LogPosition& record, const CallContext& context) {
+Status LogWriter::confirm_record(const etcd::LogPosition& record, const CallContext& context,
+                                 const etcd::RecordChain& chain) {
   if (has_appended(record)) return {};
   Status status;
   {
     auto ownership = TRY(mutex_.lock(context));
     const TimedMutexLock lock(mutex_, std::move(ownership));
-    status = append_until(record.sequence, context);
+    status = append_chain(chain, context);
+    if (status) status = append_until(record.sequence, context);
   }
   if (has_appended(record)) return {};
   TRY(status);
@@ -65,6 +65,19 @@ Status LogWriter::append_records(const CallContext& context) {
   auto ownership = TRY(mutex_.lock(context));
   const TimedMutexLock lock(mutex_, std::move(ownership));
   return append_until(UINT64_MAX, context);
+}
+
+// The etcd that wrote the chain had the log's last record at that time, and so every confirmed update.
+Status LogWriter::append_chain(const etcd::RecordChain& chain, const CallContext& context) {
+  if (!accepts_chains_ || chain.generation_id.empty()) return {};
+  const auto current = TRY(load_state(context));
+  if (!current || current->state.generation_id != chain.generation_id) return {};
+  const auto last = std::ranges::find(chain.records, current->state.last_record, &LogRecord::position);
+  if (last == chain.records.end() || std::next(last) == chain.records.end()) return {};
+  LogState state = current->state;
+  apply_proposed_segments(state);
+  TRY(store_records(*current, std::move(state), {std::next(last), chain.records.end()}, context));
+  return {};
 }
 
 Status LogWriter::append_until(etcd::Sequence sequence, const CallContext& context) {
@@ -79,8 +92,6 @@ Status LogWriter::append_until(etcd::Sequence sequence, const CallContext& conte
 }
 
 Result<bool> LogWriter::append_page(const CallContext& context) {
-  static auto& append_count = get_counter("log_appends", "Updates of the anchor that added records");
-  static auto& record_count = get_counter("log_records", "Records that this process appended to the metadata log");
   const auto current = TRY(load_state(context));
   if (!current) return restart_log(nullptr, context).transform([] { return false; });
   const PendingRecords pending = TRY(reader_.read_records(current->state, context));
@@ -92,17 +103,24 @@ Result<bool> LogWriter::append_page(const CallContext& context) {
   if (!apply_proposed_segments(state) && pending.records.empty()) return true;
   // A prefix that the cluster has left keeps its anchor.
   TRY(services_.store.verify_location(pending.location_revision, context));
-  const size_t count = TRY(add_records(pending.records, state, context));
-  if (!TRY(store_state(current.get(), std::move(state), context))) return false;
+  return TRY(store_records(*current, std::move(state), pending.records, context)) && !pending.has_more_records;
+}
+
+Result<bool> LogWriter::store_records(const VersionedLogState& current, LogState state,
+                                      std::span<const LogRecord> records, const CallContext& context) {
+  static auto& append_count = get_counter("log_appends", "Updates of the anchor that added records");
+  static auto& record_count = get_counter("log_records", "Records that this process appended to the metadata log");
+  const size_t count = TRY(add_records(records, state, context));
+  if (!TRY(store_state(&current, std::move(state), context))) return false;
   append_count.Increment(count > 0 ? 1 : 0);
   record_count.Increment(static_cast<double>(count));
 
   const MutexLock lock(cache_mutex_);
-  for (const LogRecord& record : pending.records | std::views::take(count)) recent_records_.push_back(record.position);
+  for (const LogRecord& record : records.first(count)) recent_records_.push_back(record.position);
   for (; recent_records_.size() > kMaxRecentRecordCount; recent_records_.pop_front()) {
     has_unknown_records_ |= recent_records_.front().sequence >= deleted_sequence_;
   }
-  return count == pending.records.size() && !pending.has_more_records;
+  return count == records.size();
 }
 
 // Returns how many of `records` it has added, which in a full store are those that the anchor has room for.

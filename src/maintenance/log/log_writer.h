@@ -22,13 +22,16 @@ Result<size_t> add_log_segment(store::ChunkStore& store, std::span<const LogReco
 // A writer begins a new log if the store has none, or only an outdated copy. Thread-safe.
 class LogWriter {
  public:
-  explicit LogWriter(const LogServices& services) : services_(services), reader_(services.etcd) {}
+  // Only a read from etcd shows that the cluster has left a store, so `accepts_chains` is for one that cannot move.
+  explicit LogWriter(const LogServices& services, bool accepts_chains = false)
+      : services_(services), accepts_chains_(accepts_chains), reader_(services.etcd) {}
 
   const LogServices& get_services() const { return services_; }
 
   // Returns once the log has `record`, which etcd has applied. Concurrent calls share appends. Fails with kConflict if
   // that cannot happen or cannot be proved any more, and with kNoSpace if the store is too full.
-  Status confirm_record(const etcd::LogPosition& record, const CallContext& context) EXCLUDES(mutex_, cache_mutex_);
+  Status confirm_record(const etcd::LogPosition& record, const CallContext& context,
+                        const etcd::RecordChain& chain = {}) EXCLUDES(mutex_, cache_mutex_);
   // Appends what etcd has now. Fails with kConflict unless etcd has every confirmed update.
   Status append_records(const CallContext& context) EXCLUDES(mutex_, cache_mutex_);
   // Reads the anchor, which shows the updates of other processes.
@@ -56,11 +59,15 @@ class LogWriter {
 
   // These return false if the caller must try again.
   Result<bool> append_page(const CallContext& context) REQUIRES(mutex_);
+  Result<bool> store_records(const VersionedLogState& current, LogState state, std::span<const LogRecord> records,
+                             const CallContext& context) REQUIRES(mutex_);
   Result<bool> handle_divergence(const VersionedLogState& current, const PendingRecords& pending,
                                  const CallContext& context) REQUIRES(mutex_);
   Result<bool> store_state(const VersionedLogState* expected, LogState state, const CallContext& context)
       REQUIRES(mutex_);
 
+  // Does nothing unless the log ends with one of the records of `chain`.
+  Status append_chain(const etcd::RecordChain& chain, const CallContext& context) REQUIRES(mutex_);
   Status append_until(etcd::Sequence sequence, const CallContext& context) REQUIRES(mutex_);
   // Returns null if there is no anchor.
   Result<std::shared_ptr<const VersionedLogState>> load_state(const CallContext& context) REQUIRES(mutex_);
@@ -73,6 +80,7 @@ class LogWriter {
       EXCLUDES(cache_mutex_);
 
   const LogServices services_;
+  const bool accepts_chains_;
   TimedMutex mutex_;  // Held across requests.
   PendingRecordReader reader_ GUARDED_BY(mutex_);
   bool needs_reload_ GUARDED_BY(mutex_) = true;

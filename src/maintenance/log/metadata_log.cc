@@ -56,7 +56,7 @@ Status MetadataLog::confirm_record(const etcd::AwaitedRecord& record, const Call
   return net::retry_while_unavailable(context, [&]() -> Status {
     if (TRY(services_.confirm_record(record, context))) return {};
     const CallContext attempt = context.with_timeout(kRequestTimeout);
-    Status status = TRY(open_writer(attempt))->confirm_record(record.position, attempt);
+    Status status = TRY(open_writer(attempt))->confirm_record(record.position, attempt, record.chain);
     schedule_compaction(/*is_idle=*/false);
     // Another writer may be replacing an erased anchor, or another etcd member may have an intact record.
     if (has_error_code(status, ErrorCode::kCorrupt)) status.error().code = ErrorCode::kUnavailable;
@@ -109,7 +109,8 @@ Result<LogWriter*> MetadataLog::open_writer(const CallContext& context) {
     if (auto* nodes = dynamic_cast<store::ClusterStore*>(own_store_.get())) nodes->use_reserve();
   }
   anchor_ = TRY(store::open_anchor(store_options_, http_, etcd_, context));
-  owned_writer_ = std::make_unique<LogWriter>(LogServices{etcd_, own_store_ ? *own_store_ : *shared_store_, *anchor_});
+  owned_writer_ = std::make_unique<LogWriter>(LogServices{etcd_, own_store_ ? *own_store_ : *shared_store_, *anchor_},
+                                              /*accepts_chains=*/!store_options_.s3);
   return writer_ = owned_writer_.get();
 }
 

@@ -468,6 +468,13 @@ class Committer {
       add_head_writes(record, transaction.on_success);
       pin_.set_pending_commit(request_, id);
     }
+    // Another write often follows the second fsync of a file at once, as in a database, and then saves a round trip.
+    std::function<void(etcd::Sequence)> keep_spare_pin;
+    if (request_.kind == CommitKind::kSync && !base_.last_commit_id.empty() && request_.upload_pins.size() == 1 &&
+        !waiter_) {
+      keep_spare_pin =
+          environment_.pin_writer.prepare_spare_upload_pin(base_.handle->get_registration(), transaction.on_success);
+    }
 
     const auto result = TRY(etcd_.execute(transaction, context_));
     // The transaction went through etcd's log, so its revision is not below that at the start of the commit.
@@ -478,6 +485,7 @@ class Committer {
       return std::nullopt;
     }
     if (waiter_) waiter_->mark_deleted();
+    if (keep_spare_pin) keep_spare_pin(result.revision);
     if (request_.is_draft) return AppliedCommit{{id, result.revision}};
     for (const auto& pin : list_dropped_pins()) environment_.registry.untrack_pin(pin->get_handle().get_pin_id());
     record.entry.head.sequence = result.revision;

@@ -1,12 +1,13 @@
 #pragma once
 
-#include "metadata/session/pin_registry.h"
+#include "metadata/session/pin_writer.h"
 
 namespace sparsefs::metadata {
 
 // What a commit needs of its session.
 struct CommitEnvironment {
   etcd::KeyValueStore& etcd;
+  PinWriter& pin_writer;
   PinRegistry& registry;
   const HostInfo& host;
   etcd::Sequence observed_revision = 0;  // Any revision that this host has seen. A recent one saves round trips.

@@ -175,7 +175,7 @@ class EtcdSession final : public TransferableSession {
   }
 
   CommitEnvironment make_commit_environment() {
-    return {etcd_, *pin_writer_.get_registry(), registrar_.get_host(), registrar_.get_observed_revision()};
+    return {etcd_, pin_writer_, *pin_writer_.get_registry(), registrar_.get_host(), registrar_.get_observed_revision()};
   }
 
   CommitResult record_commit(const CommitRequest& request, const AppliedCommit& commit) {

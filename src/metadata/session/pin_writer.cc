@@ -65,6 +65,11 @@ PreparedPin PinWriter::prepare_pin(InodeId new_file_id, Activation activate) {
   return prepared;
 }
 
+std::function<void(etcd::Sequence)> PinWriter::prepare_spare_upload_pin(const Registration& registration,
+                                                                        std::vector<etcd::Operation>& writes) {
+  return std::bind_front(&PinWriter::keep_spare_upload_pin, this, add_spare_write(registration, writes));
+}
+
 void PinWriter::release_expired_spare() {
   const MutexLock lock(mutex_);
   expire_spare_upload_pin();

@@ -36,6 +36,10 @@ class PinWriter {
   Result<std::shared_ptr<UploadPin>> create_upload_pin(const CallContext& context) EXCLUDES(mutex_);
   // PreparedPin::activate returns the result of `activate`.
   PreparedPin prepare_pin(InodeId new_file_id, Activation activate) EXCLUDES(mutex_);
+  // Adds the creation of a spare to `writes`, whose transaction must require `registration`. If that succeeds, call the
+  // result with its revision.
+  std::function<void(etcd::Sequence)> prepare_spare_upload_pin(const Registration& registration,
+                                                               std::vector<etcd::Operation>& writes) EXCLUDES(mutex_);
   std::shared_ptr<UploadPin> take_spare_upload_pin() EXCLUDES(mutex_);
   void release_expired_spare() EXCLUDES(mutex_);
 

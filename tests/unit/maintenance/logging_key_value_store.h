@@ -14,13 +14,19 @@ class LoggingKeyValueStore final : public etcd::KeyValueStore {
     const etcd::LoggedTransaction logged(transaction, known_sequence.value_or(unlogged.get_revision()));
     etcd::TransactionResult result = TRY(unlogged.execute(logged.get_transaction(), context));
     history_.push_back(logged.get_transaction());
-    logged.extract_record(result);
+    if (auto records = logged.extract_record(result); !records.empty()) chain_.extend({"", std::move(records)});
     return result;
   }
   Status check_sequence(etcd::Sequence sequence, const CallContext& context) override {
     return unlogged.check_sequence(sequence, context);
   }
   uint64_t get_format_version() override { return etcd::kMinLogFormatVersion; }
+
+  // Returns the newest records, as a client of that generation would send them.
+  etcd::RecordChain get_chain(const std::string& generation_id) {
+    const MutexLock lock(mutex_);
+    return {generation_id, chain_.records};
+  }
 
   // Gives the empty `target` the state of this store, like a copy of etcd's disk.
   void copy_to(LoggingKeyValueStore& target) {
@@ -35,6 +41,7 @@ class LoggingKeyValueStore final : public etcd::KeyValueStore {
   etcd::Sequence get_sequence_offset() override { return 0; }
 
   Mutex mutex_;
+  etcd::RecordChain chain_ GUARDED_BY(mutex_);
   std::vector<etcd::Transaction> history_ GUARDED_BY(mutex_);
 };
 

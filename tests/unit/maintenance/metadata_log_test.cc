@@ -85,7 +85,7 @@ class MetadataLogTest : public testing::Test {
   LoggingKeyValueStore etcd;
   FaultyChunkStore store;
   MemoryAnchor anchor;
-  LogWriter writer{{etcd, store, anchor}};
+  LogWriter writer{{etcd, store, anchor}, /*accepts_chains=*/true};
 };
 
 TEST_F(MetadataLogTest, ReplayEqualsEtcdWithTwoWritersCheckpointsAndDelayedSweeps) {
@@ -103,7 +103,7 @@ TEST_F(MetadataLogTest, ReplayEqualsEtcdWithTwoWritersCheckpointsAndDelayedSweep
     const etcd::LogPosition record = apply_writes(
         etcd, {step % 97 == 0 ? etcd::make_prefix_delete(key.substr(0, key.size() - 1)) : writes[random() % 4]});
     if (random() % 3 == 0) continue;
-    unwrap(active.confirm_record(record, context));
+    unwrap(active.confirm_record(record, context, step % 2 == 0 ? etcd.get_chain("first") : etcd::RecordChain()));
     unwrap(compact_log_tail(active, options, context));
     unwrap(active.delete_appended_records(8, context));
     if (random() % 50 == 0) sweep_store(std::exchange(delayed_snapshot, unwrap(take_protected_snapshot())));
@@ -214,6 +214,38 @@ TEST_F(MetadataLogTest, OutdatedCopyOfTheAnchorIsReplacedFromEtcd) {
   unwrap(write_checkpoint(moved_writer, options, contexts));
   unwrap(anchor.force_create(unwrap(copy.read(context)).content, context));
   EXPECT_EQ(replay_keys(), read_etcd_keys(etcd));
+}
+
+TEST_F(MetadataLogTest, ChainIsAppendedWithoutAReadFromEtcd) {
+  LoggingKeyValueStore empty_etcd;
+  LogWriter blind_writer({empty_etcd, store, anchor}, /*accepts_chains=*/true);
+  put_key(etcd, "unawaited");
+  const etcd::LogPosition record = put_key(etcd, "awaited");
+  unwrap(blind_writer.confirm_record(record, context, etcd.get_chain("first")));
+  EXPECT_EQ(replay_keys(), read_etcd_keys(etcd));
+
+  etcd::LogPosition last;
+  for (size_t count = 0; count < etcd::RecordChain::kMaxRecordCount; ++count) last = put_key(etcd, "after a gap");
+  EXPECT_ERROR(blind_writer.confirm_record(last, context, etcd.get_chain("first")), kConflict);
+  unwrap(writer.confirm_record(last, context, etcd.get_chain("first")));
+  EXPECT_EQ(replay_keys(), read_etcd_keys(etcd));
+}
+
+TEST_F(MetadataLogTest, ChainOfAForkedOrSealedEtcdIsRefused) {
+  LoggingKeyValueStore old_etcd;
+  etcd.copy_to(old_etcd);
+  const etcd::LogPosition confirmed = put_key(etcd, "confirmed");
+  unwrap(writer.confirm_record(confirmed, context, etcd.get_chain("first")));
+  for (const char* name : {"same sequence", "next sequence"}) {
+    const etcd::LogPosition forked = put_key(old_etcd, name);
+    EXPECT_ERROR(writer.confirm_record(forked, context, old_etcd.get_chain("first")), kConflict);
+  }
+  unwrap(seal_log(anchor, "second", context));
+  for (const char* name : {"with a cached anchor", "with a reloaded anchor"}) {
+    const etcd::LogPosition too_late = put_key(etcd, name);
+    EXPECT_ERROR(writer.confirm_record(too_late, context, etcd.get_chain("first")), kConflict);
+  }
+  EXPECT_EQ(unwrap(read_log_state(anchor, context)).state.last_record, confirmed);
 }
 
 TEST_F(MetadataLogTest, RecoveryContinuesTheLogAndStopsTheOldEtcd) {

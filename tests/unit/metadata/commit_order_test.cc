@@ -2,7 +2,7 @@
 #include <random>
 
 #include "metadata/keys.h"
-#include "metadata/session/pin_registry.h"
+#include "metadata/session/commit_waiter.h"
 #include "support/etcd_fixture.h"
 #include "support/memory_key_value_store.h"
 
@@ -109,6 +109,27 @@ TEST_F(CommitOrderTest, UncontendedCommitTakesOneRequestAndAContendedOneThree) {
   const etcd::Sequence sequence = unwrap(host.session->commit(request, context)).sequence;
   EXPECT_EQ(sequence, get_head().sequence);
   EXPECT_EQ(host.request_count, 3);
+}
+
+TEST_F(CommitOrderTest, WaiterFindsEveryOlderOneWhateverItsKey) {
+  PinRegistry registry;
+  const auto put_key = [&](const std::string& key) {
+    return unwrap(store.execute({{}, {etcd::Put{key}}}, context)).revision;
+  };
+  const std::string prefix = keys::format_prefix(keys::kCommitWaiters, id);
+  const CommitWaiter previous(registry, id, put_key("other"));
+  for (const std::string& older_key : {previous.get_key(), prefix + "ffff", format_removal_waiter_prefix(id) + "0"}) {
+    for (const bool knows_start : {false, true}) {
+      const etcd::Sequence start_revision = put_key(older_key);
+      const CommitWaiter waiter(registry, id, knows_start ? start_revision : 0);
+      put_key(waiter.get_key());
+      const etcd::Transaction check{{waiter.require_no_older_waiter(start_revision)}};
+      EXPECT_FALSE(unwrap(store.execute(check, context)).succeeded) << older_key;
+      unwrap(store.execute({{}, {etcd::Delete{older_key}}}, context));
+      EXPECT_TRUE(unwrap(store.execute(check, context)).succeeded) << older_key;
+      unwrap(store.execute({{}, {etcd::Delete{waiter.get_key()}}}, context));
+    }
+  }
 }
 
 TEST_F(CommitOrderTest, DelayedRequestAppliesIfNothingElseHas) {

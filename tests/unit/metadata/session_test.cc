@@ -92,6 +92,23 @@ class SessionTest : public MetadataTest {
 using enum CollectionRoot::Kind;
 using Sizes = std::multiset<uint64_t>;
 
+TEST_F(SessionTest, EachUploadPinOfRepeatedSyncsIsNewAndProtectsItsChunks) {
+  const auto writer = start_host(etcd, "writer");
+  const PinnedInode base = pin_head(*writer);
+  format::UploadId previous_id = 0;
+  for (uint64_t number = 1; number <= 5; ++number) {
+    CommitRequest request = make_commit(base, number);
+    request.kind = CommitKind::kSync;
+    request.upload_pins = {unwrap(writer->create_upload_pin(context))};
+    const format::UploadId upload_id = request.upload_pins.front()->get_upload_id();
+    EXPECT_GT(upload_id, previous_id);
+    previous_id = upload_id;
+    EXPECT_TRUE(unwrap(read_root_snapshot(etcd, context)).pinned_upload_ids.contains(upload_id));
+    unwrap(writer->commit(request, context));
+  }
+  wait_until([&] { return unwrap(read_root_snapshot(etcd, context)).pinned_upload_ids.empty(); });
+}
+
 TEST_F(SessionTest, CommitReplacesWhateverHeadThereIs) {
   const PinnedInode base = unwrap(host_a->pin_head(id, {&name, 1}, context));
   CommitRequest request = make_commit(base, 1);
