@@ -42,6 +42,20 @@ def time_serial_commits(cluster: Cluster, name: str) -> list[float]:
     return durations
 
 
+def time_serial_cycles(cluster: Cluster, name: str) -> list[float]:
+    """Returns the milliseconds of each open, write of one new page, fsync and close."""
+    data = os.urandom(COMMITS_PER_TURN * PAGE_SIZE)
+    durations = []
+    for offset in range(0, len(data), PAGE_SIZE):
+        start_time = time.perf_counter()
+        with (cluster.mounts[0] / name).open("r+b" if offset else "wb", buffering=0) as file:
+            os.pwrite(file.fileno(), data[offset : offset + PAGE_SIZE], offset)
+            os.fsync(file.fileno())
+        durations.append(1000 * (time.perf_counter() - start_time))
+    verify_file(cluster.mounts[1] / name, data)
+    return durations
+
+
 def commit_at_barrier(directory: Path, contents: list[bytes], barrier: Barrier) -> None:
     """Writes one file for each of `contents`, and syncs them all between two waits for `barrier`."""
     directory.mkdir()
@@ -87,15 +101,16 @@ def time_burst(cluster: Cluster, name: str, commit_count: int) -> str:
     return f"{sum(map(len, contents))} commits in {seconds:.2f} s, with {append_count} appends"
 
 
-def report_serial_commits(clusters: list[Cluster], run_index: int, turn_count: int) -> None:
+def report_serial_commits(clusters: list[Cluster], run_index: int, turn_count: int, kind: str) -> None:
+    time_turn = {"fsync": time_serial_commits, "cycle": time_serial_cycles}[kind]
     durations: list[list[float]] = [[] for _ in clusters]
     for turn_index in range(turn_count):
         for cluster, values in zip(clusters, durations, strict=True):
-            values += time_serial_commits(cluster, f"serial-{run_index}-{turn_index}")
+            values += time_turn(cluster, f"{kind}-{run_index}-{turn_index}")
     percentiles = [statistics.quantiles(values, n=100) for values in durations]
     for cluster, values in zip(clusters, percentiles, strict=True):
         print(
-            f"run {run_index}, {cluster.binary}: p50 {values[49]:.2f} ms, p99 {values[98]:.2f} ms, "
+            f"run {run_index}, {kind}, {cluster.binary}: p50 {values[49]:.2f} ms, p99 {values[98]:.2f} ms, "
             f"p99 ratio to the first binary {values[98] / percentiles[0][98]:.2f}",
             flush=True,
         )
@@ -107,6 +122,7 @@ def main() -> None:
     parser.add_argument("--backend", choices=["nodes", "s3"], default="nodes")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--commits", type=int, default=2000, help="in each run, and in each burst")
+    parser.add_argument("--no-bursts", action="store_true")
     options = parser.parse_args()
     install_test_credentials()
     config = {"cache.size": "64MiB", "mount.staging_size": "256MiB", "mount.reserved_memory_size": 0}
@@ -118,7 +134,10 @@ def main() -> None:
         for cluster in clusters:
             time_serial_commits(cluster, "warm-up")
         for run_index in range(options.runs):
-            report_serial_commits(clusters, run_index, max(1, options.commits // COMMITS_PER_TURN))
+            for kind in ("fsync", "cycle"):
+                report_serial_commits(clusters, run_index, max(1, options.commits // COMMITS_PER_TURN), kind)
+        if options.no_bursts:
+            return
         for cluster in clusters:
             while len(cluster.mounts) < BURST_MOUNT_COUNT:
                 cluster.add_mount()
