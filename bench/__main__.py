@@ -9,6 +9,7 @@ import sys
 MODULES = {
     "suite": "run_suite",
     "cycle": "time_cycle",
+    "writes": "time_writes",
     "compression": "time_compression",
     "s3": "run_s3",
     "aging": "aging",

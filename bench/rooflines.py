@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 
 from bench.systems import LOOPBACK, Mount, System
@@ -23,9 +24,18 @@ class DiscardFs(System):
 class PipelineFs(System):
     """Its sinks count as the store nodes."""
 
-    def __init__(self, directory: Path, cleanups: contextlib.ExitStack, programs: Path) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        cleanups: contextlib.ExitStack,
+        programs: Path,
+        options: Sequence[str] = (),
+        sink_options: Sequence[str] = (),
+    ) -> None:
         super().__init__(directory, cleanups)
         self.programs = programs
+        self.options = options
+        self.sink_options = sink_options
         self.addresses_by_pid = dict(self.start_sink() for _ in range(SINK_COUNT))
 
     def start_sink(self) -> tuple[int, str]:
@@ -34,7 +44,7 @@ class PipelineFs(System):
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
             sink = self.cleanups.enter_context(
-                subprocess.Popen([self.programs / "pipeline_sink"], stdin=listener.fileno())
+                subprocess.Popen([self.programs / "pipeline_sink", *self.sink_options], stdin=listener.fileno())
             )
             self.cleanups.callback(sink.kill)
             return sink.pid, f"{LOOPBACK}:{listener.getsockname()[1]}"
@@ -44,5 +54,5 @@ class PipelineFs(System):
 
     def open_mount(self) -> contextlib.AbstractContextManager[Mount]:
         return self.run_mount_process(
-            lambda path: [self.programs / "pipeline_fs", path, *self.addresses_by_pid.values()]
+            lambda path: [self.programs / "pipeline_fs", path, *self.addresses_by_pid.values(), *self.options]
         )

@@ -66,6 +66,8 @@ def measure_cycles(arguments: argparse.Namespace, binary: Path, store_kind: str)
 
 
 def format_samples(samples: list[float]) -> str:
+    if len(samples) == 1:
+        return f"{samples[0]:.2f}"
     return f"{statistics.median(samples):.2f} ({min(samples):.2f}-{max(samples):.2f})"
 
 

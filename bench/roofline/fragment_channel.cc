@@ -52,6 +52,17 @@ Status FragmentChannel::receive_fragment(MutableByteSpan output) {
   return send_bytes(&checksum, sizeof checksum);
 }
 
+Status FragmentChannel::drop_fragment() {
+  size_t record_count = 0;
+  TRY(receive_bytes(&record_count, sizeof record_count));
+  const size_t size = record_count * kWireRecordSize;
+  if (size > 0 && std::cmp_not_equal(recv(socket_.descriptor(), nullptr, size, MSG_WAITALL | MSG_TRUNC), size)) {
+    return net::make_socket_error("recv");
+  }
+  const uint32_t checksum = 0;
+  return send_bytes(&checksum, sizeof checksum);
+}
+
 uint8_t* FragmentChannel::get_batch_buffer() {
   thread_local const Buffer batch = Buffer::allocate(kRecordsPerBatch * kWireRecordSize);
   return batch.data();

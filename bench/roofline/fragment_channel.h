@@ -25,6 +25,8 @@ class FragmentChannel {
   Status wait_for_acknowledgement();
   // Decrypts one fragment into `output`, computes its CRC-32C and acknowledges it.
   Status receive_fragment(MutableByteSpan output);
+  // Acknowledges one fragment, which the kernel drops without a copy.
+  Status drop_fragment();
 
  private:
   static constexpr size_t kHeaderSize = 5;

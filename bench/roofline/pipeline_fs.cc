@@ -1,6 +1,7 @@
 // The roofline of the delta cycle with 4+2: a FUSE daemon that does the work per byte of a mount and nothing else. One
 // thread takes each chunk through BLAKE3, CRC-32C, parity, AES-GCM and TCP to six pipeline_sink processes. It has no
-// range map, tree, compression, HTTP, retry or commit, and the data cannot be read back.
+// range map, tree, compression, HTTP, retry or commit, and the data cannot be read back. With --inline, each write request
+// is a chunk of its own, which the thread that received it uploads while the bytes are in its cache.
 #include <isa-l/erasure_code.h>
 
 #include <cstdio>
@@ -100,20 +101,41 @@ class Worker {
     }
   }
 
+  // Returns once the previous payload is acknowledged.
+  void upload_payload(const Buffer& payload) {
+    const size_t fragment_size = compute_fragment_size(payload.size());
+    FragmentPointers fragments{};
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      fragments[index] = index < kDataCount ? payload.data() + index * fragment_size
+                                            : parity_.data() + (index - kDataCount) * fragment_size;
+    }
+    send_fragments(fragments, fragment_size);
+    if (!std::exchange(has_sent_payload_, true)) return;
+    for (FragmentChannel& channel : channels_) CHECK(channel.wait_for_acknowledgement());
+  }
+
  private:
+  static size_t compute_fragment_size(size_t chunk_size) {
+    constexpr size_t kRecordSize = FragmentChannel::kRecordSize;
+    return (chunk_size / kDataCount + kRecordSize - 1) / kRecordSize * kRecordSize;
+  }
+
   using FragmentPointers = std::array<uint8_t*, kFragmentCount>;
 
   // Each payload's block is one data fragment, cut to the mean size. That costs as much as cutting the bytes evenly.
   void send_chunk(const Chunk& chunk) {
-    constexpr size_t kRecordSize = FragmentChannel::kRecordSize;
     size_t chunk_size = 0;
     for (const Buffer& payload : chunk) chunk_size += payload.size();
-    const size_t fragment_size = (chunk_size / kDataCount + kRecordSize - 1) / kRecordSize * kRecordSize;
+    const size_t fragment_size = compute_fragment_size(chunk_size);
     FragmentPointers fragments{};
     for (size_t index = 0; index < kFragmentCount; ++index) {
       fragments[index] = index < kDataCount ? chunk[index % chunk.size()].data()
                                             : parity_.data() + (index - kDataCount) * kMaxFragmentSize;
     }
+    send_fragments(fragments, fragment_size);
+  }
+
+  void send_fragments(const FragmentPointers& fragments, size_t fragment_size) {
     for (size_t offset = 0; offset < fragment_size; offset += kBlockSize) {
       encode_blocks(fragments, {offset, std::min(kBlockSize, fragment_size - offset)});
     }
@@ -135,6 +157,7 @@ class Worker {
   std::array<uint8_t, 32 * kDataCount * kParityCount> parity_tables_{};
   const Buffer parity_ = Buffer::allocate(kParityCount * kMaxFragmentSize);
   std::vector<FragmentChannel> channels_;
+  bool has_sent_payload_ = false;
 };
 
 Buffer take_payload(ByteSpan bytes) {
@@ -144,10 +167,10 @@ Buffer take_payload(ByteSpan bytes) {
   return payload;
 }
 
-[[noreturn]] void run_pipeline(const char* mountpoint, std::span<char*> sink_addresses) {
+[[noreturn]] void run_pipeline(const char* mountpoint, std::span<char*> sink_addresses, bool uploads_inline) {
   ChunkQueue queue;
   // The other cores are left to the writers, the FUSE threads and the sinks.
-  const size_t worker_count = std::max<size_t>(1, net::count_usable_cores() * 3 / 4);
+  const size_t worker_count = uploads_inline ? 0 : std::max<size_t>(1, net::count_usable_cores() * 3 / 4);
   for (size_t index = 0; index < worker_count; ++index) {
     std::thread([&] { Worker(sink_addresses).upload_chunks(queue); }).detach();
   }
@@ -155,8 +178,13 @@ Buffer take_payload(ByteSpan bytes) {
     fuse_in_header header{};
     return fuse::receive_request(descriptor, buffer, capacity, header);
   };
+  const auto consume_write = [&](ByteSpan bytes) {
+    if (!uploads_inline) return queue.add_write(take_payload(bytes));
+    thread_local Worker worker(sink_addresses);
+    worker.upload_payload(take_payload(bytes));
+  };
   const MinimalFsOptions options{.read_request = read_request,
-                                 .consume_write = [&](ByteSpan bytes) { queue.add_write(take_payload(bytes)); },
+                                 .consume_write = consume_write,
                                  .wait_for_writes = [&] { queue.wait_for_chunks(); }};
   std::_Exit(serve_minimal_fs(mountpoint, options) ? 0 : 1);  // The workers never return.
 }
@@ -166,9 +194,10 @@ Buffer take_payload(ByteSpan bytes) {
 
 int main(int argc, char** argv) {
   using sparsefs::roofline::kFragmentCount;
-  if (argc != 2 + kFragmentCount) {
-    std::fputs("usage: pipeline_fs MOUNTPOINT SINK_ADDRESS..., with six addresses\n", stderr);
+  const bool uploads_inline = std::string_view(argv[argc - 1]) == "--inline";
+  if (argc != 2 + kFragmentCount + uploads_inline) {
+    std::fputs("usage: pipeline_fs MOUNTPOINT SINK_ADDRESS... [--inline], with six addresses\n", stderr);
     return 2;
   }
-  sparsefs::roofline::run_pipeline(argv[1], {argv + 2, kFragmentCount});
+  sparsefs::roofline::run_pipeline(argv[1], {argv + 2, kFragmentCount}, uploads_inline);
 }
