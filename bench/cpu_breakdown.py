@@ -15,8 +15,7 @@ SAMPLE_HERTZ = 499
 # The first match in a sample's call stack, as `perf script` prints it, names the stage. `\A.*` is the innermost frame.
 STAGE_PATTERNS = {
     "hash": r"\A.*(blake3|\[unknown\] \(\S*/(sparsefs|pipeline)[^/]*\))",  # Its assembly code has no symbol sizes.
-    "crc": r"\A.*crc32",
-    "parity": r"\A.*(libisal)",
+    "parity+crc": r"\A.*libisal",
     "aes": r"\A.*libcrypto",
     "copy": r"\A.*(memmove|memcpy|memset|libssl).*\(/",
     "codec": r"\A.*sparsefs::format::(N_|.*(block|compress|checksums|pages))",

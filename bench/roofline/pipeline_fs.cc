@@ -195,7 +195,7 @@ Buffer take_payload(ByteSpan bytes) {
 int main(int argc, char** argv) {
   using sparsefs::roofline::kFragmentCount;
   const bool uploads_inline = std::string_view(argv[argc - 1]) == "--inline";
-  if (argc != 2 + kFragmentCount + uploads_inline) {
+  if (argc - uploads_inline != 2 + kFragmentCount) {
     std::fputs("usage: pipeline_fs MOUNTPOINT SINK_ADDRESS... [--inline], with six addresses\n", stderr);
     return 2;
   }

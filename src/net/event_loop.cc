@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "base/mutex.h"
+#include "base/wait_listener.h"
 
 namespace sparsefs::net {
 
@@ -77,6 +78,8 @@ Result<std::shared_ptr<EventLoop>> EventLoop::create_without_thread() {
 }
 
 void EventLoop::run_events(Deadline deadline) {
+  if (state_->context.poll() > 0 || deadline <= SteadyClock::now()) return;
+  report_blocking_wait();
   state_->context.run_one_until(deadline);
   state_->context.poll();
 }

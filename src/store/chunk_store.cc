@@ -1,5 +1,7 @@
 #include "store/chunk_store.h"
 
+#include "base/wait_listener.h"
+
 namespace sparsefs::store {
 namespace {
 
@@ -10,6 +12,7 @@ class JoinedChunk final : public PreparedChunk {
 
   const Hash& get_id() const override { return chunk_.chunk_id(); }
   Status put(format::UploadId upload_id, const CallContext& context) override {
+    report_blocking_wait();
     return store_.put(upload_id, chunk_, context);
   }
 

@@ -1,5 +1,7 @@
 #include "store/transfer_window.h"
 
+#include "base/wait_listener.h"
+
 namespace sparsefs::store {
 
 TransferWindow::Progress::~Progress() {
@@ -34,6 +36,11 @@ bool TransferWindow::acquire(uint64_t size, const CallContext& context) {
   MutexLock lock(mutex_);
   const auto position = waiters_.emplace(context.priority, &waiter);
   admit_waiters();
+  if (!waiter.is_admitted) {
+    mutex_.unlock();
+    report_blocking_wait();
+    mutex_.lock();
+  }
   while (!waiter.is_admitted && !context.is_expired()) waiter.admitted.wait_until(mutex_, context.deadline);
   if (waiter.is_admitted) return true;
   waiters_.erase(position);

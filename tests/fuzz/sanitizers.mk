@@ -1,7 +1,7 @@
 .PHONY: fuzz build-asan build-tsan test-asan test-tsan
 
 FUZZ_SECONDS ?= 300
-# parser or codec
+# parser, codec or tls
 FUZZER ?= parser
 SANITIZED_TESTS ?= test
 

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/wait_listener.h"
 #include "store/put_trace.h"
 #include "store/store_metrics.h"
 
@@ -84,7 +85,8 @@ void RequestGroup::trace_put(SteadyClock::duration window_duration) const {
 
 std::vector<RequestGroup::Completion> RequestGroup::wait_for_completions(Deadline deadline) {
   CompletionQueue& queue = *completions_;
-  if (caller_loop_) caller_loop_->run_events(deadline);  // Fills the queue on this thread.
+  // The loop fills the queue on this thread.
+  caller_loop_ ? caller_loop_->run_events(deadline) : report_blocking_wait();
   MutexLock lock(queue.mutex);
   while (!caller_loop_ && queue.entries.empty() && !context_.stop_token.stop_requested()) {
     if (!queue.changed.wait_until(queue.mutex, deadline)) break;
