@@ -1,7 +1,7 @@
 // The roofline of the delta cycle with 4+2: a FUSE daemon that does the work per byte of a mount and nothing else. One
 // thread takes each chunk through BLAKE3, CRC-32C, parity, AES-GCM and TCP to six pipeline_sink processes. It has no
-// range map, tree, compression, HTTP, retry or commit, and the data cannot be read back. With --inline, each write request
-// is a chunk of its own, which the thread that received it uploads while the bytes are in its cache.
+// range map, tree, compression, HTTP, retry or commit, and the data cannot be read back. With --inline, each write
+// request is a chunk of its own, which the thread that received it uploads while the bytes are in its cache.
 #include <isa-l/erasure_code.h>
 
 #include <cstdio>
@@ -183,9 +183,9 @@ Buffer take_payload(ByteSpan bytes) {
     thread_local Worker worker(sink_addresses);
     worker.upload_payload(take_payload(bytes));
   };
-  const MinimalFsOptions options{.read_request = read_request,
-                                 .consume_write = consume_write,
-                                 .wait_for_writes = [&] { queue.wait_for_chunks(); }};
+  const MinimalFsOptions options{.read_request = read_request, .consume_write = consume_write, .wait_for_writes = [&] {
+                                   queue.wait_for_chunks();
+                                 }};
   std::_Exit(serve_minimal_fs(mountpoint, options) ? 0 : 1);  // The workers never return.
 }
 

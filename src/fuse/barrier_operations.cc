@@ -13,6 +13,7 @@
 #include <csignal>
 #include <cstring>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/thread_pool.h"
@@ -23,6 +24,7 @@ namespace {
 
 constexpr int kPopulateRead = 22;  // MADV_POPULATE_READ of Linux 5.14, which the headers lack.
 constexpr uint64_t kMaxMappingLength = 256 * kMiB;
+constexpr uint64_t kMaxChildCount = 8;
 constexpr int kMaxRefreshCount = 8;
 
 // Each function that returns an int returns an error number, or 0.
@@ -117,13 +119,16 @@ int write_back_range(const File& file, ByteRange range, const BarrierCommand& co
   return error_number;
 }
 
-// `buffer` has a byte for each page of a mapping.
-int write_back_ranges(const File& file, const BarrierCommand& command, std::span<unsigned char> buffer) {
+// Writes back the mappings that belong to `child_index`. `buffer` has a byte for each page of a mapping.
+int write_back_ranges(const File& file, const BarrierCommand& command, uint64_t child_index, uint64_t child_count,
+                      std::span<unsigned char> buffer) {
   struct statx attributes{};
   if (statx(file.descriptor(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) != 0) return errno;
   for (const ByteRange range : std::span(command.ranges).first(command.range_count)) {
     const uint64_t end = std::min<uint64_t>(range.end(), attributes.stx_size);
     for (uint64_t offset = range.offset - range.offset % getpagesize(); offset < end; offset += kMaxMappingLength) {
+      // The offset decides, because the children can see different sizes.
+      if (offset / kMaxMappingLength % child_count != child_index) continue;
       const int error_number =
           write_back_range(file, {offset, std::min(end - offset, kMaxMappingLength)}, command, buffer);
       if (error_number != 0) return error_number;
@@ -132,26 +137,48 @@ int write_back_ranges(const File& file, const BarrierCommand& command, std::span
   return 0;
 }
 
-// As fork(), with a shared descriptor table. At a limit on tasks it waits until idle threads have exited.
-pid_t start_child() {
-  for (const Deadline deadline = make_deadline(2 * ThreadPool::kDefaultIdleTimeout); true;) {
+// As fork(), with a shared descriptor table. At a limit on tasks it waits up to `timeout` for a free one.
+pid_t start_child(Duration timeout) {
+  for (const Deadline deadline = make_deadline(timeout); true;) {
     const auto pid = static_cast<pid_t>(syscall(SYS_clone, CLONE_FILES | SIGCHLD, nullptr, nullptr, nullptr, nullptr));
     if (pid >= 0 || errno != EAGAIN || SteadyClock::now() >= deadline) return pid;
     std::this_thread::sleep_for(Duration(10));
   }
 }
 
+// Returns the first error of the children, whose exit status is an error number.
+int wait_for_children(std::span<const pid_t> pids) {
+  int first_error_number = 0;
+  for (const pid_t pid : pids) {
+    int status = 0;
+    const bool has_exited = TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) == pid;
+    if (first_error_number != 0) continue;
+    first_error_number = !has_exited ? errno : WIFEXITED(status) ? WEXITSTATUS(status) : EINTR;
+  }
+  return first_error_number;
+}
+
 // An munmap() waits for the writeback of the whole file, under the mmap lock. In the helper that would block its other
-// requests, and after a crash of the daemon also the code that must refuse that writeback. So a child with its own
-// address space maps the file. It shares the descriptor table, so that its exit closes nothing, and it allocates no
-// memory.
-int write_back_ranges_in_child(const File& file, const BarrierCommand& command) {
+// requests, and after a crash of the daemon also the code that must refuse that writeback. So children with their own
+// address spaces map the file. They share the descriptor table, so that an exit closes nothing, and they allocate no
+// memory. Each cached page costs a page-table entry, so a large cache is divided among several children.
+int write_back_ranges_in_children(const File& file, const BarrierCommand& command) {
+  uint64_t length = 0;
+  for (const ByteRange range : std::span(command.ranges).first(command.range_count)) length += range.length;
+  const uint64_t child_count = std::clamp<uint64_t>(length / kMaxMappingLength, 1, kMaxChildCount);
   std::vector<unsigned char> buffer(kMaxMappingLength / getpagesize());
-  const pid_t pid = start_child();
-  if (pid == 0) syscall(SYS_exit_group, write_back_ranges(file, command, buffer));
-  int status = 0;
-  if (pid < 0 || TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) != pid) return errno;
-  return WIFEXITED(status) ? WEXITSTATUS(status) : EINTR;
+  std::vector<pid_t> pids;
+  for (uint64_t index = 0; index < child_count; ++index) {
+    pid_t pid = start_child(Duration::zero());
+    if (pid < 0) {  // A limit on tasks also counts the earlier children, and idle threads until they exit.
+      if (const int error_number = wait_for_children(std::exchange(pids, {}))) return error_number;
+      pid = start_child(2 * ThreadPool::kDefaultIdleTimeout);
+      if (pid < 0) return errno;
+    }
+    if (pid == 0) syscall(SYS_exit_group, write_back_ranges(file, command, index, child_count, buffer));
+    pids.push_back(pid);
+  }
+  return wait_for_children(pids);
 }
 
 // Any user may have replaced a component with a symlink.
@@ -186,7 +213,7 @@ void run_barrier_operation(const BarrierRequest& request, int backing_root,
     case BarrierOperation::kWriteBackFaultingPages: {
       // Without O_NONBLOCK, the open would wait for the caller to give up a lease.
       File file(openat(backing_root, request.path, O_RDONLY | O_CLOEXEC | O_NONBLOCK | kHelperMappingFlag));
-      const int error_number = file.descriptor() < 0 ? errno : write_back_ranges_in_child(file, request.command);
+      const int error_number = file.descriptor() < 0 ? errno : write_back_ranges_in_children(file, request.command);
       // An open file would fail an unmount or an F_SETLEASE that follows the reply.
       if (!request.command.holds_inode_lock || !request.command.has_locking_close) file = {};
       return send_reply(request, error_number);

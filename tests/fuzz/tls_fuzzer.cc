@@ -1,5 +1,5 @@
-// A libFuzzer target for the TLS records of net::Stream. An input is a list of records that an authenticated peer sends,
-// each with its content type, padding and damage in transit, and with the sizes in which it arrives and is read.
+// A libFuzzer target for the TLS records of net::Stream. An input is a list of records that an authenticated peer
+// sends, each with its content type, padding and damage in transit, and with the sizes in which it arrives and is read.
 
 #include <cstring>
 

@@ -17,7 +17,9 @@ TEST(WaitListenerTest, RunsOnlyForTheFirstWaitOfItsThread) {
     report_blocking_wait();
     EXPECT_TRUE(listener.has_waited());
   }
-  { const WaitListener unused_listener([&] { ++call_count; }); }
+  {
+    const WaitListener unused_listener([&] { ++call_count; });
+  }
   report_blocking_wait();
   EXPECT_EQ(call_count, 1);
 }
