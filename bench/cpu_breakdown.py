@@ -7,7 +7,7 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -29,9 +29,9 @@ STAGE_PATTERNS = {
 
 
 @contextlib.contextmanager
-def sample_stages(pids_by_name: dict[str, list[int]]) -> Iterator[dict[str, Counter[str]]]:
+def sample_stages(pids_by_name: dict[str, list[int]]) -> Iterator[dict[str, dict[str, float]]]:
     """After the block, the result has the CPU seconds of each stage for each group of processes. Needs perf."""
-    stage_seconds: dict[str, Counter[str]] = {name: Counter() for name in pids_by_name}
+    stage_seconds: dict[str, dict[str, float]] = {name: defaultdict(float) for name in pids_by_name}
     names = {pid: name for name, pids in pids_by_name.items() for pid in pids}
     with tempfile.TemporaryDirectory() as directory:
         path = os.environ.get("SPARSEFS_PROFILE_FILE", f"{directory}/perf.data")
@@ -51,15 +51,15 @@ def sample_stages(pids_by_name: dict[str, list[int]]) -> Iterator[dict[str, Coun
         stage_seconds[names[int(pid)]][stage] += 1 / SAMPLE_HERTZ
 
 
-def read_thread_times(pids: list[int]) -> Counter[tuple[str, str]]:
-    """Returns the seconds that the live threads of each name have spent on a core ("run") and waiting for one."""
-    seconds: dict[tuple[str, str], float] = Counter()
+def read_thread_times(pids: list[int]) -> dict[str, float]:
+    """Returns the seconds that the live threads of each name have run ("NAME:run") and waited for a core."""
+    seconds: dict[str, float] = defaultdict(float)
     for task in (task for pid in pids for task in Path(f"/proc/{pid}/task").iterdir()):
         with contextlib.suppress(OSError):
             name = (task / "comm").read_text().strip()
             for kind, nanoseconds in zip(("run", "wait"), (task / "schedstat").read_text().split(), strict=False):
-                seconds[name, kind] += int(nanoseconds) / 1e9
-    return Counter(seconds)
+                seconds[f"{name}:{kind}"] += int(nanoseconds) / 1e9
+    return seconds
 
 
 def read_idle_seconds() -> float:

@@ -17,7 +17,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from bench.cpu_breakdown import read_idle_seconds, read_thread_times, sample_stages
-from bench.measurements import GIB, MIB, UNIFORM_FILE_ARGUMENTS, Session, Sizes, describe_machine
+from bench.measurements import GIB, MIB, REMOTE_PROFILE, UNIFORM_FILE_ARGUMENTS, Session, Sizes, describe_machine
 from bench.rooflines import PipelineFs
 from bench.run_suite import create_temporary_directory
 from bench.systems import BenchError, Mount, SparseFs
@@ -26,8 +26,9 @@ from bench.time_edits import create_aged_file
 from harness.cluster import BINARY
 
 FILE_SIZE = 800 * GIB
+AGED_DELTA_COUNT = 3000
 SCAN_OFFSET = 700 * GIB  # The deltas stay below it, because discarded fragments cannot be read.
-DISCARDED_ROWS = ("random", "bf16", "idle-reader", "scanning-reader", "mapping", "aged", "random-serialized")
+DISCARDED_ROWS = ("random", "bf16", "remote", "idle-reader", "scanning-reader", "mapping", "aged", "random-serialized")
 STORED_ROWS = ("tiny", "tiny-serialized", "publish", "memmap")
 # The options of pipeline_fs and of its sinks.
 PIPELINE_ROWS = {
@@ -46,7 +47,7 @@ def parse_arguments(argument_list: list[str]) -> argparse.Namespace:
     add_option("--rows", nargs="+", choices=[*DISCARDED_ROWS, *STORED_ROWS, *PIPELINE_ROWS], default=["random", "bf16"])
     add_option("--binary", type=Path, action="append", help="the sparsefs under test; repeat it to alternate several")
     add_option("--bench-binary", type=Path, default=BINARY, help="supplies `sparsefs bench` for every binary")
-    add_option("--count", type=int, default=1500, help="deltas per cycle; the `aged` row has twice as many")
+    add_option("--count", type=int, default=1500, help="deltas per cycle; the `aged` row has 3,000")
     add_option("--tiny-count", type=int, default=200_000)
     add_option("--size-mib", type=int, default=2048, help="of the published file; the mapped edit changes a quarter")
     add_option("--rounds", type=int, default=3, help="new clusters for each binary")
@@ -97,12 +98,11 @@ def measure_cycle(arguments: argparse.Namespace, session: Session, mount: Mount,
         start_time = time.monotonic()
         record = session.run_workload("cycle", name, *options, mount=mount)
         idle_core_count = (read_idle_seconds() - initial_idle_seconds) / (time.monotonic() - start_time)
-        thread_times = read_thread_times([mount.pid]) - initial_times
+        thread_times = {key: value - initial_times[key] for key, value in read_thread_times([mount.pid]).items()}
     gib_count = record["written_bytes"] / GIB
     if stages:
-        stages["threads"] = type(stages["mount"])({":".join(key): value for key, value in thread_times.items()})
-        for group, seconds in stages.items():
-            costs = [(stage, value / gib_count) for stage, value in seconds.most_common()]
+        for group, seconds in (stages | {"threads": thread_times}).items():
+            costs = sorted(((stage, value / gib_count) for stage, value in seconds.items()), key=lambda item: -item[1])
             print(row, group, *(f"{stage}={cost:.2f}" for stage, cost in costs if cost >= 0.005), flush=True)
     return {
         "GiB/s": gib_count / record["elapsed_seconds"],
@@ -156,8 +156,9 @@ def measure_product(arguments: argparse.Namespace, binary: Path, rows: list[str]
             with system.open_mount(mount_settings) as mount:
                 with system.inject_faults("--discard"):
                     measure_cycle(arguments, session, mount, f"warm-up-{is_serialized}", arguments.count // 5)
-                    for row in (row for row in mount_rows if row in DISCARDED_ROWS):
-                        count = arguments.count * (2 if row == "aged" else 1)
+                for row in (row for row in mount_rows if row in DISCARDED_ROWS):
+                    with system.inject_faults("--discard", *(REMOTE_PROFILE if row == "remote" else ())):
+                        count = AGED_DELTA_COUNT if row == "aged" else arguments.count
                         yield row, measure_cycle(arguments, session, mount, row, count)
                 for row in (row for row in mount_rows if row in STORED_ROWS):
                     yield row, measure_stored_row(arguments, session, mount, row)

@@ -10,7 +10,7 @@
 namespace sparsefs::net {
 namespace {
 
-enum class Damage : uint8_t { kFlippedBit = 1, kOmission, kRepetition };  // Any other value is none.
+enum class Damage : uint8_t { kNone, kFlippedBit, kOmission, kRepetition };  // Any other value is kNone.
 
 struct RecordParameters {
   uint8_t content_type;

@@ -85,6 +85,23 @@ def test_pages_that_were_cached_before_the_open_for_writing_are_not_checked(test
     testbed.assert_head(expected)
 
 
+@requires_shared_mappings
+def test_fsync_commits_the_stores_of_a_cache_that_several_processes_check(testbed):
+    size = 520 * MIB  # Each process of the barrier helper takes 256 MiB.
+    stores = {offset: generate_bytes(KIB) for offset in (0, 256 * MIB - 1, 300 * MIB, size - KIB)}
+    with (testbed.local / "model").open("w+b", buffering=0) as file:
+        file.truncate(size)
+        with Mapping(file.fileno(), size) as mapping:
+            for offset in range(0, size, 8 * MIB):
+                mapping.load(offset, 8 * MIB)
+            for offset, data in stores.items():
+                mapping.store(offset, data)
+            os.fsync(file.fileno())
+            assert testbed.local.get_counter("write_fault_wait_seconds_count") > 0
+            with (testbed.remote / "model").open("rb") as remote_file:
+                assert {offset: os.pread(remote_file.fileno(), KIB, offset) for offset in stores} == stores
+
+
 def zero_range(file):
     check_libc_result(libc.fallocate(file.descriptor, FALLOC_FL_ZERO_RANGE, MIB // 2, MIB))
     file.expected[MIB // 2 : 3 * MIB // 2] = bytes(MIB)
