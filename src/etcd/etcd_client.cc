@@ -164,7 +164,7 @@ struct EtcdClient::State {
                             "etcd at {} has gone back from sequence {} to {}; waiting for `sparsefs metadata restore`",
                             endpoint, seen_revision, reply.result.revision);
         }
-        if (logged) extend_chain({known.generation.random_id, logged->extract_record(reply.result)});
+        if (logged) keep_reads(known.generation, logged->extract_record(reply.result));
         return verify_checksums(std::move(reply.result), endpoint);
       }
       KnownGeneration current{TRY(decode_restore_generation(*reply.changed_generation)), *reply.changed_generation};
@@ -184,16 +184,20 @@ struct EtcdClient::State {
     }
   }
 
-  void extend_chain(RecordChain next) {
-    if (next.records.empty()) return;
+  void keep_reads(const RestoreGeneration& generation, LoggedTransaction::Reads reads) {
     const MutexLock lock(mutex);
-    chain.extend(std::move(next));
+    if (!reads.records.empty()) chain.extend({generation.random_id, std::move(reads.records)});
+    if (reads.service_addresses) service_addresses = std::move(reads.service_addresses);
   }
 
-  RecordChain take_chain(const LogPosition& last_record) {
+  AwaitedRecord make_awaited_record(const LogPosition& position) {
+    const std::shared_ptr<MemberTransport> transport = get_transport();
+    MemberSelector& selector = transport->get_selector();
+    AwaitedRecord record{position, selector.get_last_latency(), selector.get_recent_term()};
     const MutexLock lock(mutex);
-    if (chain.records.empty() || chain.records.back().position != last_record) return {};
-    return std::exchange(chain, {});
+    if (!chain.records.empty() && chain.records.back().position == position) record.chain = std::exchange(chain, {});
+    record.service_addresses = service_addresses;
+    return record;
   }
 
   Status check_availability() {
@@ -223,6 +227,7 @@ struct EtcdClient::State {
   std::atomic<uint64_t> disruption_count = 0;
   Status availability GUARDED_BY(mutex);
   RecordChain chain GUARDED_BY(mutex);  // Since the last confirmation.
+  std::optional<std::vector<std::string>> service_addresses GUARDED_BY(mutex);
   LogConfirmer confirmer;
   std::atomic<uint64_t> unconfirmed_record_count = 0;
 };
@@ -250,11 +255,7 @@ Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, co
 Status EtcdClient::confirm_record(const TransactionResult& result, const CallContext& context) {
   static auto& latency = get_latency_histogram("log_confirmation_seconds", "Time of a wait for the metadata log");
   const ScopedTimer timer(latency);
-  const std::shared_ptr<MemberTransport> transport = state_->get_transport();
-  MemberSelector& selector = transport->get_selector();
-  const LogPosition position{result.revision, result.record_id};
-  TRY(state_->confirmer(
-      {position, selector.get_last_latency(), selector.get_recent_term(), state_->take_chain(position)}, context));
+  TRY(state_->confirmer(state_->make_awaited_record({result.revision, result.record_id}), context));
   state_->unconfirmed_record_count = 0;
   return {};
 }

@@ -16,12 +16,29 @@ constexpr uint8_t kCheckpointFlag = 2;
 constexpr uint8_t kPutKind = 0;
 constexpr uint8_t kDeleteKind = 1;
 constexpr size_t kRandomIdLength = 20;
+constexpr uint64_t kMaxServiceCount = 16;
+// Of LoggedTransaction::Reads.
+constexpr size_t kReadCount = 2;
 
 uint32_t compute_body_checksum(std::string_view id, std::string_view bytes) {
   return compute_crc32c(as_byte_span(bytes), compute_crc32c(as_byte_span(id)));
 }
 
 }  // namespace
+
+Get make_log_service_get() {
+  Get get = make_prefix_get(kLogServicePrefix);
+  get.limit = kMaxServiceCount;
+  get.oldest_first = true;
+  return get;
+}
+
+std::vector<std::string> decode_log_service_addresses(const std::vector<KeyValue>& keys) {
+  std::vector<std::string> addresses;
+  addresses.reserve(keys.size());
+  for (const KeyValue& key : keys) addresses.push_back(key.key.substr(std::string_view(kLogServicePrefix).size()));
+  return addresses;
+}
 
 bool is_durable_key(std::string_view key) {
   constexpr std::string_view kPrefix = kDurablePrefixes.back();
@@ -102,28 +119,33 @@ LoggedTransaction::LoggedTransaction(const Transaction& original, Sequence known
     std::string& id = is_success ? success_id_ : failure_id_;
     id = generate_log_record_id(known_sequence);
     std::vector<Operation>& branch = is_success ? logged_->on_success : logged_->on_failure;
-    if (branch.size() < kMaxOperationCount) branch.emplace_back(Get{kLogCounterKey});
+    if (branch.size() + kReadCount <= kMaxOperationCount) {
+      branch.emplace_back(Get{kLogCounterKey});
+      if (body.is_awaited) branch.emplace_back(make_log_service_get());
+    }
     add_log_record(id, body, branch);
   }
 }
 
-std::vector<LogRecord> LoggedTransaction::extract_record(TransactionResult& result) const {
+LoggedTransaction::Reads LoggedTransaction::extract_record(TransactionResult& result) const {
   result.record_id = result.succeeded ? success_id_ : failure_id_;
   const size_t operation_count = (result.succeeded ? original_.on_success : original_.on_failure).size();
-  std::vector<LogRecord> records;
-  // Only the read of the counter has a result with a key.
-  if (!result.record_id.empty() && operation_count < result.results.size() &&
-      !result.results[operation_count].empty()) {
-    const KeyValue& counter = result.results[operation_count].front();
-    const auto& put =
-        std::get<Put>((result.succeeded ? logged_->on_success : logged_->on_failure)[operation_count + 1]);
-    if (put.value.size() <= RecordChain::kMaxBodySize) {
-      records = {{{counter.mod_revision, counter.value}}, {{result.revision, result.record_id}, put.value}};
+  Reads reads;
+  if (!result.record_id.empty()) {
+    const std::vector<Operation>& branch = result.succeeded ? logged_->on_success : logged_->on_failure;
+    const size_t read_count =
+        result.results.size() == branch.size() ? branch.size() - operation_count - kLogOperationCount : 0;
+    const std::string& body = std::get<Put>(branch[branch.size() - kLogOperationCount]).value;
+    if (read_count > 0 && !result.results[operation_count].empty() && body.size() <= RecordChain::kMaxBodySize) {
+      const KeyValue& counter = result.results[operation_count].front();
+      reads.records = {{{counter.mod_revision, counter.value}}, {{result.revision, result.record_id}, body}};
     }
+    if (read_count == kReadCount)
+      reads.service_addresses = decode_log_service_addresses(result.results[operation_count + 1]);
   }
   result.results.resize(std::min(operation_count, result.results.size()));
   result.counts.resize(result.results.size());
-  return records;
+  return reads;
 }
 
 void RecordChain::extend(RecordChain next) {

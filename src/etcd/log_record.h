@@ -16,6 +16,12 @@ inline constexpr uint64_t kMinLogFormatVersion = 5;
 inline constexpr const char* kLogRecordPrefix = "sparsefs-log/";
 // Written with each record, so its version counts them. Its value is the ID of the last one.
 inline constexpr const char* kLogCounterKey = "sparsefs-log-counter";
+// The prefix of one empty key for each log service, which ends with its address.
+inline constexpr const char* kLogServicePrefix = "sparsefs-log-service/";
+
+// Reads the log services, the primary first.
+Get make_log_service_get();
+std::vector<std::string> decode_log_service_addresses(const std::vector<KeyValue>& keys);
 
 // Two etcd clusters that descend from one disk can issue the same sequence, but not with the same ID.
 struct LogPosition {
@@ -48,9 +54,10 @@ struct RecordChain {
 // A record that a client waits for, and what the client has seen of etcd, which a log service needs too.
 struct AwaitedRecord {
   LogPosition position;
-  Duration etcd_latency{0};    // Of the attempt that wrote it.
-  uint64_t election_term = 0;  // The Raft term if it has just begun, and otherwise 0.
-  RecordChain chain;           // Empty, or ends with this record.
+  Duration etcd_latency{0};                                   // Of the attempt that wrote it.
+  uint64_t election_term = 0;                                 // The Raft term if it has just begun, and otherwise 0.
+  RecordChain chain;                                          // Empty, or ends with this record.
+  std::optional<std::vector<std::string>> service_addresses;  // If the client has just read them.
 };
 
 // The value of a record's key.
@@ -85,12 +92,17 @@ bool is_confirmed_branch(const Transaction& transaction, bool is_success);
 // so each has its own IDs.
 class LoggedTransaction {
  public:
+  // A branch that has room also reads these, which saves its confirmation two requests.
+  struct Reads {
+    std::vector<LogRecord> records;  // The record before its own and its own, or nothing.
+    std::optional<std::vector<std::string>> service_addresses;
+  };
+
   LoggedTransaction(const Transaction& original, Sequence known_sequence);
 
   const Transaction& get_transaction() const { return logged_ ? *logged_ : original_; }
-  // Turns the result of get_transaction() into that of the original, with its `record_id`. Returns the record before
-  // that one and that one, or nothing if the branch had no room for the read that this needs.
-  std::vector<LogRecord> extract_record(TransactionResult& result) const;
+  // Turns the result of get_transaction() into that of the original, with its `record_id`.
+  Reads extract_record(TransactionResult& result) const;
 
  private:
   const Transaction& original_;

@@ -24,7 +24,7 @@ constexpr uint64_t kMinOverloadedEntryCount = 150;
 constexpr Duration kMinElectionTime{500};
 // Before etcd 3.4.20, a new leader drops read index requests until its first commit, and a member that sent one serves
 // no read for 5 s plus two election timeouts. Proposals are not affected (journal/etcd-failover.md).
-constexpr Duration kReadProposalPeriod = std::chrono::seconds(15);
+constexpr Duration kRecentTermPeriod = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -38,7 +38,7 @@ MemberSelector::Attempt MemberSelector::start_attempt() {
           .term = term_,
           .start_time = now,
           .probes_other_members = searches_leader,
-          .proposes_reads = now < read_proposal_end_time_};
+          .proposes_reads = may_stall_reads_ && now < recent_term_end_time_};
 }
 
 bool MemberSelector::has_term_changed(const Attempt& attempt) {
@@ -94,7 +94,7 @@ void MemberSelector::report_failure(const Attempt& attempt) {
   if (is_from_earlier_term(attempt)) return;
   // A client that knows no term cannot tell whether an election caused its timeout.
   if (term_ == 0 && clock_.now() - attempt.start_time > kMinElectionTime) {
-    read_proposal_end_time_ = clock_.now() + kReadProposalPeriod;
+    recent_term_end_time_ = clock_.now() + kRecentTermPeriod;
   }
   members_[attempt.index].is_healthy = false;
   if (preferred_index_ != attempt.index) return;
@@ -113,6 +113,7 @@ void MemberSelector::report_status(size_t index, std::optional<ProbeResult> stat
   if (!status || status->term < term_) return;
   if (status->term > term_) set_term(status->term, index);
   members_[index].is_healthy = true;
+  may_stall_reads_ = status->may_stall_reads;
   detect_overload(*status, latency);
   if (status->is_leader) preferred_index_ = index;
 }
@@ -124,7 +125,7 @@ Duration MemberSelector::get_last_latency() {
 
 uint64_t MemberSelector::get_recent_term() {
   const MutexLock lock(mutex_);
-  return clock_.now() < read_proposal_end_time_ ? term_ : 0;
+  return clock_.now() < recent_term_end_time_ ? term_ : 0;
 }
 
 bool MemberSelector::is_from_earlier_term(const Attempt& attempt) const {
@@ -146,7 +147,7 @@ void MemberSelector::detect_overload(const ProbeResult& status, SteadyClock::dur
 void MemberSelector::set_term(uint64_t term, size_t reporter_index) {
   if (term_ != 0) {
     attempts_until_search_ = 0;
-    read_proposal_end_time_ = clock_.now() + kReadProposalPeriod;
+    recent_term_end_time_ = clock_.now() + kRecentTermPeriod;
   }
   term_ = term;
   last_progress_.reset();

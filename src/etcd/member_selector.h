@@ -17,6 +17,7 @@ struct ProbeResult {
   uint64_t term = 0;
   bool is_leader = false;
   uint64_t applied_index = 0;
+  bool may_stall_reads = true;  // After an election, as etcd did before 3.4.20.
 };
 
 // Chooses the etcd member for each request: the leader, which saves a hop, unless it is slow or failing. A burst from
@@ -84,7 +85,8 @@ class MemberSelector {
   Deadline next_probe_time_ GUARDED_BY(mutex_);
   std::optional<Progress> last_progress_ GUARDED_BY(mutex_);  // From a probe since the last reply.
   Deadline overload_end_time_ GUARDED_BY(mutex_);
-  Deadline read_proposal_end_time_ GUARDED_BY(mutex_);
+  Deadline recent_term_end_time_ GUARDED_BY(mutex_);
+  bool may_stall_reads_ GUARDED_BY(mutex_) = true;  // As of the last probe.
 };
 
 }  // namespace sparsefs::etcd

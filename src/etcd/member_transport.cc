@@ -7,6 +7,7 @@
 #include "etcd/grpc_call.h"
 #include "etcd/member_probe.h"
 #include "etcd/rpc_fields.h"
+#include "etcd/version.h"
 
 namespace sparsefs::etcd {
 namespace {
@@ -16,7 +17,8 @@ constexpr Duration kTermCheckInterval{25};
 std::optional<ProbeResult> decode_status(const Result<net::HttpResponse>& response) {
   const Result<MemberProbe> probe = decode_probe_response("", response);
   if (!probe || probe->leader_id == 0 || probe->is_learner) return std::nullopt;
-  return ProbeResult{probe->term, probe->leader_id == probe->member_id, probe->applied_index};
+  return ProbeResult{probe->term, probe->leader_id == probe->member_id, probe->applied_index,
+                     !has_fix(probe->version, {{3, 4, 20}})};
 }
 
 }  // namespace

@@ -12,8 +12,6 @@ inline constexpr const char* kLogConfirmedSequence = "sparsefs-log-confirmed";
 inline constexpr const char* kLogRefusal = "sparsefs-log-refusal";
 // The result of the last comparison of etcd with the log.
 inline constexpr const char* kLogComparison = "sparsefs-log-comparison";
-// The prefix of one empty key for the address of each log service. The oldest is the primary.
-inline constexpr const char* kLogServices = "sparsefs-log-service/";
 // Empty. The chunk store is ready for the anchor.
 inline constexpr const char* kAnchorPrepared = "sparsefs-log-prepared";
 

@@ -67,8 +67,6 @@ class ConfirmationQueue {
     if (std::exchange(is_expiry_paused_, false)) expiry_condition_.notify_one();
   }
 
-  void set_primary(bool is_primary) { is_primary_ = is_primary; }
-
  private:
   struct Request {
     etcd::AwaitedRecord record;
@@ -77,9 +75,7 @@ class ConfirmationQueue {
   };
 
   void answer_first_request(int status) REQUIRES(mutex_) {
-    net::HttpResponse response{.status = status};
-    if (!is_primary_) response.headers[kStandbyHeader] = "1";
-    requests_.front().respond(std::move(response));
+    requests_.front().respond({.status = status});
     requests_.pop_front();
   }
 
@@ -122,7 +118,6 @@ class ConfirmationQueue {
   }
 
   MetadataLog& log_;
-  std::atomic<bool> is_primary_ = false;
   Mutex mutex_;
   ConditionVariable request_condition_;
   ConditionVariable expiry_condition_;
@@ -173,7 +168,7 @@ class ServiceRole {
     std::bitset<kRecentPingCount> slow_pings;
   };
 
-  static std::string format_key(const std::string& address) { return metadata::keys::kLogServices + address; }
+  static std::string format_key(const std::string& address) { return etcd::kLogServicePrefix + address; }
 
   // Store nodes make this check themselves. The etcd of a metadata node starts with this process.
   Status check_for_later_log(const CallContext& context) {
@@ -255,10 +250,7 @@ void run_log_service(const std::stop_token& stop_token, const LogServiceOptions&
   bool has_failed = false;
   do {
     const Result<bool> is_primary = role.run_pass(contexts.make_context());
-    if (is_primary) {
-      queue.set_primary(*is_primary);
-      primary_gauge.Set(*is_primary ? 1 : 0);
-    }
+    if (is_primary) primary_gauge.Set(*is_primary ? 1 : 0);
     if (!is_primary && !has_failed && !stop_token.stop_requested()) {
       spdlog::warn("the log service at {} waits: {}", address, is_primary.error().message);
     }

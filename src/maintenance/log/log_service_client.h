@@ -19,8 +19,6 @@ inline constexpr int kConfirmedStatus = 200;
 inline constexpr int kPendingStatus = 202;  // The append is still running; ask again.
 inline constexpr int kFailedStatus = 503;
 inline constexpr int kNoSpaceStatus = 507;
-// In a reply of a service that is not the primary.
-inline constexpr const char* kStandbyHeader = "sparsefs-standby";
 // A service answers within this time, so a longer silence means that it is frozen or cut off.
 inline constexpr Duration kMaxReplyDelay{300};
 inline constexpr Duration kLogServiceTimeout = kMaxReplyDelay + Duration(400);
@@ -40,9 +38,8 @@ class LogServiceClient {
   // Both return the HTTP status, which is kFailedStatus if there was no reply.
   int wait_for_service(const std::string& address, const etcd::AwaitedRecord& record, const CallContext& context)
       EXCLUDES(mutex_);
-  int request_confirmation(const std::string& address, const etcd::AwaitedRecord& record, const CallContext& context)
-      EXCLUDES(mutex_);
-  std::vector<std::string> list_candidates(const CallContext& context) EXCLUDES(mutex_);
+  int request_confirmation(const std::string& address, const etcd::AwaitedRecord& record, const CallContext& context);
+  std::vector<std::string> select_candidates(std::span<const std::string> addresses) EXCLUDES(mutex_);
 
   struct Suspicion {
     Deadline end;
@@ -53,10 +50,7 @@ class LogServiceClient {
   etcd::KeyValueStore& etcd_;
   std::atomic<uint64_t> checked_term_ = 0;  // The last AwaitedRecord::election_term with which a service was tried.
   Mutex mutex_;
-  std::vector<std::string> addresses_ GUARDED_BY(mutex_);
   std::map<std::string, Suspicion> suspicions_ GUARDED_BY(mutex_);
-  bool needs_listing_ GUARDED_BY(mutex_) = true;
-  Deadline next_listing_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::maintenance

@@ -59,6 +59,12 @@ TEST_F(MemberSelectorTest, ReadsAreProposedOnlyAfterAnElection) {
   EXPECT_FALSE(selector.start_attempt().proposes_reads);
 }
 
+TEST_F(MemberSelectorTest, ReadsAreNotProposedToAnEtcdThatServesThemAfterAnElection) {
+  selector.report_status(1, ProbeResult{.term = kTerm + 1, .may_stall_reads = false}, 1ms);
+  EXPECT_FALSE(selector.start_attempt().proposes_reads);
+  EXPECT_EQ(selector.get_recent_term(), kTerm + 1);
+}
+
 TEST_F(MemberSelectorTest, SlowReplyDoesNotMoveToThePreviousLeader) {
   selector.report_status(2, ProbeResult{kTerm + 1, true}, 1ms);
   selector.report_status(0, ProbeResult{kTerm, true}, 1ms);

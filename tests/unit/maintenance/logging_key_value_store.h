@@ -14,7 +14,7 @@ class LoggingKeyValueStore final : public etcd::KeyValueStore {
     const etcd::LoggedTransaction logged(transaction, known_sequence.value_or(unlogged.get_revision()));
     etcd::TransactionResult result = TRY(unlogged.execute(logged.get_transaction(), context));
     history_.push_back(logged.get_transaction());
-    if (auto records = logged.extract_record(result); !records.empty()) chain_.extend({"", std::move(records)});
+    if (auto records = logged.extract_record(result).records; !records.empty()) chain_.extend({"", std::move(records)});
     return result;
   }
   Status check_sequence(etcd::Sequence sequence, const CallContext& context) override {
