@@ -17,7 +17,7 @@ from pathlib import Path
 from harness.cluster import BINARY, Cluster
 from harness.processes import get_cpu_seconds
 
-HOSTS_PER_PROCESS = 250
+HOSTS_PER_PROCESS = 100
 START_DELAY_NANOSECONDS = 500_000_000
 # A spare upload pin has expired by then.
 SETTLING_SECONDS = 1.5

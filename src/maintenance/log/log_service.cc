@@ -9,6 +9,7 @@
 #include "metadata/log_keys.h"
 #include "metadata/session/host_fencing.h"
 #include "net/http_server.h"
+#include "net/retry.h"
 #include "net/socket.h"
 #include "store/cluster/cluster_store.h"
 
@@ -138,6 +139,8 @@ class ServiceRole {
 
   // Returns whether this service is the primary.
   Result<bool> run_pass(const CallContext& context) {
+    // Before any request to etcd, whose reply would come just when the machine of its leader has resumed.
+    if (!watch_.address.empty()) TRY(watch_service(context));
     std::vector<std::string> addresses = TRY(list_log_services(etcd_, context));
     if (etcd_.get_format_version() < etcd::kMinLogFormatVersion) {
       TRY(check_for_later_log(context));
@@ -154,7 +157,7 @@ class ServiceRole {
     }
     // Each service watches the one before it, and the first the last. One that was only slow announces itself again.
     const std::string& watched = own_entry == addresses.begin() ? addresses.back() : *std::prev(own_entry);
-    if (watched != address_) TRY(watch_service(watched, context));
+    if (watched != watch_.address) watch_ = {watched != address_ ? watched : ""};
     if (own_entry != addresses.begin()) return false;
     TRY(append_records(context));
     log_.schedule_compaction(/*is_idle=*/true);
@@ -178,8 +181,8 @@ class ServiceRole {
     return has_error_code(status, ErrorCode::kStale) ? metadata::refuse_etcd_without_log(etcd_, context) : status;
   }
 
-  Status watch_service(const std::string& address, const CallContext& context) {
-    if (watch_.address != address) watch_ = {address};
+  Status watch_service(const CallContext& context) {
+    const std::string address = watch_.address;
     const auto start_time = SteadyClock::now();
     const bool has_reply =
         http_.send(address, {"GET", kPingTarget}, context.with_timeout(kLogServiceTimeout)).has_value();
@@ -248,6 +251,10 @@ void run_log_service(const std::stop_token& stop_token, const LogServiceOptions&
   auto& primary_gauge =
       get_gauge("log_service_is_primary", "1 if hosts send their confirmations to this process first");
   bool has_failed = false;
+  // With a fixed interval, the pings could miss every pause of a periodic fault.
+  const auto draw_interval = [] {
+    return kPollInterval / 2 + Duration(net::get_jitter_generator()() % (kPollInterval / 2).count());
+  };
   do {
     const Result<bool> is_primary = role.run_pass(contexts.make_context());
     if (is_primary) primary_gauge.Set(*is_primary ? 1 : 0);
@@ -255,7 +262,7 @@ void run_log_service(const std::stop_token& stop_token, const LogServiceOptions&
       spdlog::warn("the log service at {} waits: {}", address, is_primary.error().message);
     }
     has_failed = !is_primary;
-  } while (sleep_unless_stopped(role.has_announced() || has_failed ? kPollInterval : kStartPollInterval, stop_token));
+  } while (sleep_unless_stopped(role.has_announced() || has_failed ? draw_interval() : kStartPollInterval, stop_token));
 }
 
 }  // namespace sparsefs::maintenance
