@@ -118,7 +118,13 @@ Status handle_rename(Server& server, fuse_req_t request, fuse_ino_t source_paren
   const metadata::EntryName source = TRY(names.make_entry_name(source_parent_id, source_name));
   const metadata::EntryName target = TRY(names.make_entry_name(target_parent_id, target_name));
   const vfs::KernelInodePointer target_node = server.filesystem.get_inodes().get_names().find_bound_node(target);
-  TRY(server.filesystem.rename_entry(source, target, TRY(decode_rename_flags(flags)), get_caller(request)));
+  const metadata::RenameMode mode = TRY(decode_rename_flags(flags));
+  const Status status = server.filesystem.rename_entry(source, target, mode, get_caller(request));
+  if (has_error_code(status, ErrorCode::kUnsupported)) {
+    fuse_reply_err(request, EXDEV);  // mv(1) then copies.
+    return {};
+  }
+  TRY(status);
   record_name_change(server, target_node);
   record_name_change(server, server.filesystem.get_inodes().get_names().find_bound_node(target));
   return reply_success(request);

@@ -7,6 +7,7 @@
 #include "base/context_factory.h"
 #include "base/thread_pool.h"
 #include "etcd/compaction_retry.h"
+#include "metadata/edit/directory_successors.h"
 #include "metadata/edit/edit_names.h"
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
@@ -64,6 +65,17 @@ class PathReader {
     return id != 0;
   }
 
+  // Returns `id`, or the directory that edits have put in its place, or 0 if neither has a path.
+  Result<InodeId> find_present_directory(InodeId id) {
+    if (TRY(has_path(id))) return id;
+    const auto [present, is_new] = successors_.emplace(id, 0);
+    if (!is_new) return present->second;
+    for (const InodeId successor_id : TRY(list_directory_successors(etcd_, id, sequence_, context_))) {
+      if (TRY(has_path(successor_id))) present->second = successor_id;
+    }
+    return present->second;
+  }
+
   Result<std::vector<PathComponent>> read_path(InodeId id) {
     std::vector<PathComponent> path;
     while (id != kRootInodeId) {
@@ -97,18 +109,20 @@ class PathReader {
   etcd::Sequence sequence_ = 0;
   std::map<InodeId, InodeId> parents_{{kEditRootId, 0}};
   std::map<InodeId, std::string> names_;
+  std::map<InodeId, InodeId> successors_;
 };
 
 Result<std::optional<LocatedSnapshot>> locate_snapshot(PathReader& reader, const ImageRoot& root,
                                                        std::span<const PathComponent> base_path) {
   const std::vector<PathComponent>& original_path = root.origin.value().path;
   auto first_removed = original_path.end();
-  while (first_removed != original_path.begin()) {
-    if (TRY(reader.has_path(std::prev(first_removed)->id))) break;
-    --first_removed;
-  }
   std::vector<PathComponent> path;
-  if (first_removed != original_path.begin()) path = TRY(reader.read_path(std::prev(first_removed)->id));
+  for (; first_removed != original_path.begin(); --first_removed) {
+    const InodeId id = TRY(reader.find_present_directory(std::prev(first_removed)->id));
+    if (id == 0) continue;
+    path = TRY(reader.read_path(id));
+    break;
+  }
   path.insert(path.end(), first_removed, original_path.end());
   if (!std::ranges::equal(path | std::views::take(base_path.size()), base_path, {}, &PathComponent::name,
                           &PathComponent::name)) {
@@ -171,6 +185,10 @@ Result<std::vector<ImageRoot>> list_snapshot_roots(etcd::KeyValueStore& etcd, st
 Result<std::vector<PathComponent>> read_directory_path(etcd::KeyValueStore& etcd, InodeId id,
                                                        const CallContext& context) {
   return etcd::retry_while_compacted(context, [&] { return PathReader(etcd, context).read_path(id); });
+}
+
+Result<InodeId> find_present_directory(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context) {
+  return etcd::retry_while_compacted(context, [&] { return PathReader(etcd, context).find_present_directory(id); });
 }
 
 Result<std::vector<LocatedSnapshot>> locate_snapshots(etcd::KeyValueStore& etcd, std::span<const ImageRoot> roots,

@@ -21,7 +21,10 @@ Result<std::vector<ImageRoot>> list_snapshot_roots(etcd::KeyValueStore& etcd, st
 Result<std::vector<PathComponent>> read_directory_path(etcd::KeyValueStore& etcd, InodeId id,
                                                        const CallContext& context);
 
-// A snapshot follows its directory through renames. Once that is removed, the snapshot is detached, and keeps its
+// For a directory on the original path of a snapshot: itself, or the one that edits have put in its place, or 0.
+Result<InodeId> find_present_directory(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context);
+
+// A snapshot follows its directory through renames and edits. Once that is removed, the snapshot is detached, and keeps its
 // original path below the deepest of its original ancestors that still exists.
 struct LocatedSnapshot {
   ImageRoot root;

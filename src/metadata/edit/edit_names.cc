@@ -1,5 +1,7 @@
 #include "metadata/edit/edit_names.h"
 
+#include <nlohmann/json.hpp>
+
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
@@ -32,6 +34,17 @@ std::optional<Origin> find_origin(const Inode& inode) {
 
 std::optional<InodeId> find_reference_directory(const Inode& inode) {
   return find_number(inode, kReferenceAttribute, 0);
+}
+
+Policy get_published_policy(const Inode& directory) {
+  const auto marker = directory.extended_attributes.find(kWorkingCopyAttribute);
+  if (marker == directory.extended_attributes.end()) return directory.own_policy;
+  const auto values = nlohmann::json::parse(marker->second, nullptr, false);
+  return values.is_object() ? assign_policy_values({}, values.get<PolicyValues>()).value_or(Policy()) : Policy();
+}
+
+void set_published_policy(Inode& directory, const Policy& policy) {
+  directory.extended_attributes[kWorkingCopyAttribute] = nlohmann::json(format_policy_values(policy)).dump();
 }
 
 std::string format_edit_name(InodeId id) { return std::format("{}{:016x}", kEditNamePrefix, id); }

@@ -17,10 +17,13 @@ inline constexpr InodeId kEditRootId = 2;
 inline constexpr std::string_view kPreviousName = "previous";
 
 // Extended attributes that only the mount can read or set.
-// Marks a cloned file of a working copy, and the directory of a part. A cloned directory has its source's own policy.
+// Marks a cloned inode of a working copy, and the directory of a part. Its value is the first attributes of a file, and
+// the result of get_published_policy() for a directory.
 inline constexpr const char* kWorkingCopyAttribute = "system.sparsefs.working_copy";
 // Of a file or directory in a working copy, also a new one: the directory whose files may have the same chunks.
 inline constexpr const char* kReferenceAttribute = "system.sparsefs.reference";
+// Of a file in a working copy whose head may lack acknowledged writes: the name of their host.
+inline constexpr const char* kLostWriteAttribute = "system.sparsefs.lost_write";
 // Of a clone: its Origin.
 inline constexpr const char* kOriginAttribute = "system.sparsefs.origin";
 // Of a directory that has replaced another: the ID of the edit that retains that one.
@@ -37,6 +40,10 @@ std::string encode_origin(const Origin& origin);
 std::optional<Origin> find_origin(const Inode& inode);
 
 std::optional<InodeId> find_reference_directory(const Inode& inode);
+
+// The own policy that a directory of a working copy gets at its publication. Until then it has the working policy.
+Policy get_published_policy(const Inode& directory);
+void set_published_policy(Inode& directory, const Policy& policy);
 
 // Nobody reads such a file before its edit ends, and its extents tell what the edit has changed.
 inline bool is_working_copy(const Inode& inode) { return inode.extended_attributes.contains(kWorkingCopyAttribute); }

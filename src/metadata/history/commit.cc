@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/metrics.h"
+#include "metadata/edit/replacement_marks.h"
 #include "metadata/history/synced_mark.h"
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
@@ -210,6 +211,8 @@ class Committer {
     conditions.push_back(etcd::require_present(keys::format_head(target_.inode_id)));
     conditions.push_back(etcd::require_absent(get_history_key()));
     if (requires_lock()) conditions.push_back(make_lock_condition());
+    if (!request_.is_draft) conditions.push_back(etcd::require_no_keys(format_replacement_marks(target_.inode_id)));
+    std::ranges::copy(request_.conditions, std::back_inserter(conditions));
     return conditions;
   }
 
@@ -294,7 +297,8 @@ class Committer {
     }
     // Unlike the others, that condition can become true again, for a delayed copy.
     const bool requires_absent_lock =
-        request_.requires_no_write_lock || std::ranges::any_of(request_.guard_locks, is_own_file_lock);
+        request_.requires_no_write_lock || !request_.conditions.empty() ||
+        std::ranges::any_of(request_.guard_locks, is_own_file_lock);
     if (requires_absent_lock && base_.pending_commit && has_error_code(target, ErrorCode::kStale)) {
       if (auto applied = TRY(pin_.cancel_pending_commit())) return applied;
     }
@@ -307,11 +311,14 @@ class Committer {
     const std::string entry_key = keys::format_entry(request_.fallback_name);
     etcd::Transaction read;
     if (requires_lock()) read.conditions = {make_lock_condition()};
+    std::ranges::copy(request_.conditions, std::back_inserter(read.conditions));
     const auto head = read.add_get({keys::format_head(base_.inode_id)});
+    const auto marks = read.add_get(etcd::make_prefix_get(format_replacement_marks(base_.inode_id)));
     const auto fallback_entry = read.add_get({entry_key});
     const auto guarded_entry = read.add_get({keys::format_entry(request_.guarded_name)});
     const auto result = TRY(etcd_.execute(read, context_));
     if (!result.succeeded) return make_error(ErrorCode::kStale, "the lock on inode {} was lost", base_.inode_id);
+    if (!request_.is_draft) TRY(revoke_replacement_marks(etcd_, result.get_keys(marks), context_));
     if (requires_base()) {
       const etcd::KeyValue* stored = result.find_key(head);
       if (stored == nullptr || !is_base(TRY(decode_commit(*stored)).entry.head)) {
@@ -341,6 +348,7 @@ class Committer {
                             "inode {} was removed, and the file {} refuses a writer or has further readers",
                             base_.inode_id, quote_name(request_.fallback_name.name));
         }
+        if (!request_.is_draft) TRY(revoke_replacement_marks(etcd_, id, context_));
         return CommitTarget{id,
                             {etcd::require_mod_revision(entry_key, entry->mod_revision),
                              etcd::require_mod_revision(keys::format_attributes(id), stored.attributes_revision)}};
@@ -398,6 +406,7 @@ class Committer {
     writes.emplace_back(make_mtime_put(id, request_.mtime, record.entry.time));
     writes.emplace_back(etcd::Put{keys::format_last_commit(pin_id), encode_commit(record)});
     writes.emplace_back(etcd::Put{keys::format_base_pin(pin_id), encode_base_pin({id, record.entry.head})});
+    std::ranges::copy(request_.writes, std::back_inserter(writes));
     if (request_.is_unconfirmed) {
       add_unconfirmed_head_writes(id, request_.fallback_name.parent, writes);
     } else {

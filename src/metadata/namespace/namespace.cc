@@ -111,13 +111,24 @@ Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& n
   return inode;
 }
 
+// The collection of an edit removes all that is in it, with no check of permissions. Only a publication can change the
+// directory of an edit.
+Status check_directory_move(NamespaceTransaction& transaction, const Inode& directory, InodeId destination_id) {
+  const InodeId edit_id = TRY(transaction.require_outside(directory.id, destination_id));
+  if (edit_id == 0 || edit_id == destination_id) return {};
+  const InodeId source_edit_id = TRY(transaction.require_outside(directory.id, directory.parent));
+  if (source_edit_id == edit_id || source_edit_id == directory.parent) return {};
+  return make_error(ErrorCode::kUnsupported, "directory {} cannot be moved into {}", directory.id,
+                    format_edit_name(edit_id));
+}
+
 // Gives `inode` the name `destination` in place of one in `parent_id`. Returns true if that moves a directory to
 // another parent.
 Result<bool> plan_move(NamespaceTransaction& transaction, Inode& inode, InodeId parent_id,
                        const EntryName& destination) {
   const bool changes_parent = S_ISDIR(inode.mode) && inode.parent != destination.parent;
   if (changes_parent) {
-    TRY(transaction.require_outside(inode.id, destination.parent));
+    TRY(check_directory_move(transaction, inode, destination.parent));
     transaction.add_write(etcd::Delete{keys::format_subdirectory(inode.parent, inode.id)});
     transaction.add_write(etcd::Put{keys::format_subdirectory(destination.parent, inode.id)});
     inode.parent = destination.parent;
@@ -189,10 +200,15 @@ Result<Inode> plan_policy_change(NamespaceTransaction& transaction, InodeId id, 
     return make_error(ErrorCode::kPermissionDenied, "only the owner (uid {}) or root may set the policy, not uid {}",
                       inode.uid, caller_uid);
   }
-  inode.own_policy = TRY(assign_policy_values(inode.own_policy, values));
-  Policy parent_policy;
-  if (id != kRootInodeId) parent_policy = TRY(transaction.get_inode(inode.parent)).policy;
-  inherit_policy(transaction, inode, parent_policy);
+  transaction.record_inode_change(id);
+  if (find_reference_directory(inode)) {
+    set_published_policy(inode, TRY(assign_policy_values(get_published_policy(inode), values)));
+  } else {
+    inode.own_policy = TRY(assign_policy_values(inode.own_policy, values));
+    Policy parent_policy;
+    if (id != kRootInodeId) parent_policy = TRY(transaction.get_inode(inode.parent)).policy;
+    inherit_policy(transaction, inode, parent_policy);
+  }
   transaction.put_attributes(inode);
   return inode;
 }
@@ -202,6 +218,7 @@ Result<Inode> plan_attribute_change(NamespaceTransaction& transaction, InodeId i
   Inode inode = TRY(transaction.get_inode(id));
   if (check) TRY(check(inode));
   TRY(apply_attribute_change(inode, change));
+  transaction.record_inode_change(id);
   transaction.put_attributes(inode);
   if (change.mtime) transaction.add_write(make_mtime_put(id, *change.mtime, inode.ctime));
   return inode;
@@ -279,6 +296,7 @@ struct Namespace::State {
       NamespaceTransaction transaction(etcd, hints, context);
       Result<Value> value = plan(transaction);
       if (value) {
+        TRY(transaction.require_no_replacement(/*revokes_marks=*/attempt > 0));
         Update update = transaction.take_update();
         if (update.writes.empty()) return Applied<Value>{*std::move(value)};
         const bool is_ordered =
@@ -406,6 +424,7 @@ Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallConte
     Inode inode = TRY(transaction.get_inode(id));
     if (S_ISDIR(inode.mode)) return make_error(ErrorCode::kPermissionDenied, "cannot hard-link directory {}", id);
     transaction.require_confirmation();
+    transaction.record_inode_change(id);
     ++inode.link_count;
     if (state_->etcd.get_format_version() >= kMinLinkParentsFormatVersion)
       TRY(add_link_parent(transaction, inode, existing_name, name.parent));

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "metadata/edit/replacement_marks.h"
 #include "metadata/history/retention.h"
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
@@ -146,7 +147,8 @@ Result<Inode> NamespaceTransaction::require_free_name(const EntryName& name) {
   return parent;
 }
 
-Status NamespaceTransaction::require_outside(InodeId directory, InodeId destination) {
+Result<InodeId> NamespaceTransaction::require_outside(InodeId directory, InodeId destination) {
+  InodeId edit_id = 0;
   size_t ancestor_count = 0;
   for (InodeId id = destination; id != kRootInodeId; ++ancestor_count) {
     if (id == directory)
@@ -154,8 +156,19 @@ Status NamespaceTransaction::require_outside(InodeId directory, InodeId destinat
     if (ancestor_count == kMaxComparedAncestorCount) {
       conditions_.push_back(etcd::require_unchanged_since(keys::kDirectoryMove, revision_));
     }
-    id = ancestor_count < kMaxComparedAncestorCount ? TRY(get_inode(id)).parent
+    const InodeId parent_id = ancestor_count < kMaxComparedAncestorCount ? TRY(get_inode(id)).parent
                                                     : TRY(read_inode(etcd_, id, revision_, context_)).inode.parent;
+    if (parent_id == kEditRootId) edit_id = id;
+    id = parent_id;
+  }
+  return edit_id;
+}
+
+Status NamespaceTransaction::require_no_replacement(bool revokes_marks) {
+  changed_inodes_.insert(changed_directories_.begin(), changed_directories_.end());
+  for (const InodeId id : changed_inodes_) {
+    if (revokes_marks) TRY(revoke_replacement_marks(etcd_, id, context_));
+    conditions_.push_back(etcd::require_no_keys(format_replacement_marks(id)));
   }
   return {};
 }
@@ -208,6 +221,8 @@ Status NamespaceTransaction::drop_link(Inode& inode, InodeId successor_id) {
   }
   inode.ctime = time_;
   add_write(etcd::make_prefix_delete(keys::format_prefix(keys::kInodes, inode.id)));
+  if (etcd_.get_format_version() >= kMinEditFormatVersion)
+    add_write(etcd::make_prefix_delete(format_replacement_marks(inode.id)));
   if (S_ISREG(inode.mode)) {
     add_write(etcd::make_prefix_delete(keys::format_prefix(keys::kCommitWaiters, inode.id)));
     add_unsynced_write_deletion(etcd_, inode.id, writes_);

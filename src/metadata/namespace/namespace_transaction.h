@@ -32,8 +32,8 @@ class NamespaceTransaction {
   Result<Inode> get_named_inode(const EntryName& name);
   // Checks that `name` does not exist and that its parent is a directory, which it returns.
   Result<Inode> require_free_name(const EntryName& name);
-  // Checks that `directory` is not `destination` or one of its ancestors.
-  Status require_outside(InodeId directory, InodeId destination);
+  // Checks that `directory` is not `destination` or one of its ancestors. Returns the edit that has `destination`, or 0.
+  Result<InodeId> require_outside(InodeId directory, InodeId destination);
 
   Timestamp get_time() const { return time_; }
   // Creates or replaces the entry.
@@ -54,6 +54,10 @@ class NamespaceTransaction {
   }
   // If one of `held_locks` is on `inode`, requires that no write lock on it is from after this transaction's reads.
   void require_no_new_holder(const Inode& inode, std::span<const GuardLock> held_locks);
+  // For an inode that a user changes in place. A directory whose entries change needs no such call.
+  void record_inode_change(InodeId id) { changed_inodes_.insert(id); }
+  // Requires that none of those has a mark (metadata/edit/replacement_marks.h). With `revokes_marks`, reads them first.
+  Status require_no_replacement(bool revokes_marks);
   OrderedFiles get_ordered_files() const { return {ordered_file_ids_, revision_}; }
   // Makes the call wait until the metadata log has the update.
   void require_confirmation() { needs_confirmation_ = true; }
@@ -85,6 +89,7 @@ class NamespaceTransaction {
   std::map<InodeId, Inode> inodes_;
   std::map<InodeId, std::vector<etcd::KeyValue>> history_links_;
   std::set<InodeId> changed_directories_;
+  std::set<InodeId> changed_inodes_;
   std::vector<etcd::Compare> conditions_;
   std::vector<etcd::Operation> writes_;
   std::optional<etcd::Get> final_read_;

@@ -6,6 +6,7 @@
 
 #include "base/context_factory.h"
 #include "metadata/edit/edit_names.h"
+#include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
 #include "metadata/namespace/link_parents.h"
 #include "metadata/namespace/namespace_transaction.h"
@@ -110,6 +111,10 @@ class PolicyPropagator {
         TRY(drop_unset_policy_keys(transaction, inode));
       } else if (!inode.link_parents.empty() && inode.policy != parent_policy) {
         linked_names.push_back(name);
+      }
+      const bool loses_fsync = previous_policy.commit == CommitPolicy::kFsync && inode.policy.commit != CommitPolicy::kFsync;
+      if (loses_fsync && S_ISREG(inode.mode) && inode.head.revision.size == 0 && can_store_unconfirmed_head(etcd_)) {
+        inode.extended_attributes[kFormerFsyncAttribute] = "";
       }
       if (inode.policy != previous_policy) transaction.add_write(make_attributes_put(inode));
     }

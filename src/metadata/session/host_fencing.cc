@@ -1,5 +1,7 @@
 #include "metadata/session/host_fencing.h"
 
+#include "metadata/edit/edit_names.h"
+#include "metadata/edit/lost_writes.h"
 #include "metadata/keys.h"
 #include "metadata/session/pin_registry.h"
 
@@ -19,6 +21,15 @@ Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, cons
 }
 
 Result<bool> fence_host(etcd::KeyValueStore& etcd, const HostRegistration& host, const CallContext& context) {
+  if (host.role == Role::kMount && etcd.get_format_version() >= kMinEditFormatVersion) {
+    std::set<InodeId> ids;
+    const auto add_pin = [&](const etcd::KeyValue& key) -> Status {
+      if (key.key.ends_with("/base")) ids.insert(TRY(decode_base_pin(key)).inode_id);
+      return {};
+    };
+    TRY(etcd.scan(keys::format_session_pins(host.session_id), 0, add_pin, context));
+    TRY(record_lost_writes(etcd, std::vector(ids.begin(), ids.end()), host.name, context));
+  }
   return delete_registration(etcd, host.session_id,
                              {etcd::require_mod_revision(keys::format_host(host.session_id), host.heartbeat)}, context);
 }

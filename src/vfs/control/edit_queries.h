@@ -13,8 +13,8 @@ namespace sparsefs::vfs {
 class EditQueries {
  public:
   EditQueries(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, FileCommitter& committer,
-              SnapshotView& snapshots, AuthorResolver& authors)
-      : services_{environment, inodes, name_locks, committer}, snapshots_(snapshots), authors_(authors) {}
+ FileLocks& file_locks,              SnapshotView& snapshots, AuthorResolver& authors)
+      : services_{environment, inodes, name_locks, committer, file_locks}, snapshots_(snapshots), authors_(authors) {}
 
   // `kind` and `inode` are those of the queried handle.
   Result<nlohmann::json> run_query(KernelInodeKind kind, const Inode& inode, std::string_view text,

@@ -35,6 +35,10 @@ Result<Inode> find_successor(metadata::Namespace& directory_tree, const maintena
     const Result<bool> is_replaced = metadata::is_in_previous_state(directory_tree.get_etcd(), directory_id, context);
     if (has_error_code(is_replaced, ErrorCode::kNotFound) || !TRY(is_replaced)) return present;
   }
+  if (std::ranges::contains(tree.get_root().origin.value().path, id, &metadata::PathComponent::id)) {
+    const InodeId successor_id = TRY(metadata::find_present_directory(directory_tree.get_etcd(), id, context));
+    if (successor_id != 0) return directory_tree.get_inode(successor_id, context);
+  }
   const Inode parent = TRY(find_successor(directory_tree, tree, name->parent, context));
   if (!S_ISDIR(parent.mode)) return make_error(ErrorCode::kNotFound, "a file has replaced directory {}", name->parent);
   return directory_tree.lookup({parent.id, name->name}, context);

@@ -11,6 +11,7 @@
 namespace sparsefs::vfs {
 
 class FileCommitter;
+class FileLocks;
 class InodeTable;
 class NameLocks;
 
@@ -23,6 +24,7 @@ struct EditServices {
   InodeTable& inodes;
   NameLocks& name_locks;
   FileCommitter& committer;
+  FileLocks& file_locks;
   ThreadPool pool{"edit", 2 * kEditConcurrency};
   metadata::TreeCloner cloner{environment.services.directory_tree, pool};
 };

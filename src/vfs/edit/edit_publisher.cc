@@ -2,10 +2,14 @@
 
 #include <ranges>
 
+#include "metadata/edit/directory_successors.h"
 #include "metadata/edit/edit_collection.h"
+#include "metadata/edit/lost_writes.h"
+#include "metadata/edit/replacement_marks.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 #include "vfs/edit/part_committer.h"
+#include "vfs/edit/protected_entries.h"
 #include "vfs/edit/working_copies.h"
 #include "vfs/edit/write_settler.h"
 #include "vfs/inode/inode_table.h"
@@ -17,9 +21,6 @@ namespace {
 using metadata::quote_name;
 using metadata::TreeState;
 namespace keys = metadata::keys;
-
-// The other conditions of a rename leave room for this many.
-constexpr size_t kMaxComparedInodeCount = 72;
 
 std::unexpected<Error> make_changed_error(const EditCall& call) {
   return make_error(ErrorCode::kConflict, "{} has changed since the edit began", quote_name(call.edit.target.name));
@@ -97,6 +98,7 @@ Result<InodeId> create_result(const EditCall& call, std::span<const Part> parts,
   metadata::CloneRequest request{TRY(metadata::read_tree_state(call.etcd, parts.front().inode_id, call.make_context())),
                                  metadata::make_result_name(call.edit.id, id), parent.policy, id};
   TRY(call.check_source(request.tree));
+  for (const metadata::TreeEntry& entry : request.tree.entries) TRY(metadata::check_no_lost_write(entry.inode));
   remove_working_attributes(request.tree);
   Inode& top = request.tree.entries.front().inode;
   if (parts.size() > 1) {
@@ -113,20 +115,37 @@ Result<InodeId> create_result(const EditCall& call, std::span<const Part> parts,
   return id;
 }
 
-// A commit or a change of an entry writes a key of its inode. etcd cannot compare those of a larger tree, whose
-// remaining inodes are checked only by the read just before the rename.
-Result<std::vector<etcd::Compare>> require_unchanged_tree(const EditCall& call, InodeId id) {
-  TreeState tree = TRY(metadata::read_tree_state(call.etcd, id, call.make_context()));
-  TRY(call.check_source(tree));
-  if (call.edit.replaces_head) return {};
-  if (tree.compute_hash() != call.edit.tree_hash) return make_error(ErrorCode::kStale, "the tree has changed");
-  std::vector<etcd::Compare> conditions;
-  for (const metadata::TreeEntry& entry : tree.entries | std::views::take(kMaxComparedInodeCount)) {
-    const std::string prefix = keys::format_prefix(keys::kInodes, entry.inode.id);
-    conditions.emplace_back(etcd::require_unchanged_since(prefix, tree.sequence)).range_end =
-        etcd::get_prefix_end(prefix);
+Result<TreeState> read_tree(const EditCall& call, InodeId id) {
+  return metadata::read_tree_state(call.etcd, id, call.make_context());
+}
+
+// Marks every inode that `tree` has by now, and returns its state after that.
+Result<TreeState> mark_tree(const EditCall& call, TreeState tree) {
+  const auto get_id = [](const metadata::TreeEntry& entry) { return entry.inode.id; };
+  for (const CallContext context = call.make_context();;) {
+    const bool is_marked = TRY(metadata::put_replacement_marks(call.etcd, call.edit, tree, call.contexts));
+    if (!is_marked) TRY(metadata::check_edit_is_live(call.etcd, call.edit, context));
+    TreeState later_tree = TRY(read_tree(call, tree.entries.front().inode.id));
+    if (is_marked && std::ranges::equal(tree.entries, later_tree.entries, {}, get_id, get_id)) return later_tree;
+    TRY(metadata::check_context(context, "marking a tree that keeps changing"));
+    tree = std::move(later_tree);
   }
-  return conditions;
+}
+
+// Must follow the reads of each attempt of the exchange, so that any later change of the tree fails that attempt.
+Status prepare_exchange(const EditCall& call, InodeId target_id) {
+  const auto check_unchanged = [&](const TreeState& tree) -> Status {
+    if (tree.compute_hash() == call.edit.tree_hash) return {};
+    return make_error(ErrorCode::kStale, "the tree has changed");
+  };
+  TreeState tree = TRY(read_tree(call, target_id));
+  TRY(call.check_source(tree));
+  if (!call.edit.replaces_head) TRY(check_unchanged(tree));
+  const TreeState result = TRY(read_tree(call, call.edit.result_id));
+  TRY(check_protected_entries(call, tree, result));
+  TRY(metadata::record_directory_successors(call.etcd, tree, result, call.make_context()));
+  // Writers must not starve an edit that replaces their changes, so that one marks the tree after the exchange.
+  return call.edit.replaces_head ? Status() : check_unchanged(TRY(mark_tree(call, std::move(tree))));
 }
 
 Status rename_result(const EditCall& call, const std::optional<Inode>& target) {
@@ -139,9 +158,8 @@ Status rename_result(const EditCall& call, const std::optional<Inode>& target) {
     }
     TRY(metadata::check_edit_is_live(call.etcd, edit, context));
     TRY(call.check_target(target ? std::optional(inodes.back()) : std::nullopt));
-    auto conditions = target ? TRY(require_unchanged_tree(call, target->id)) : std::vector<etcd::Compare>();
-    conditions.push_back(etcd::require_present(edit.get_lease_key()));
-    return conditions;
+    if (target) TRY(prepare_exchange(call, target->id));
+    return std::vector{etcd::require_present(edit.get_lease_key())};
   };
   const auto change = TRY(call.mount.name_locks.begin_change({edit.target}, context));
   const auto result =
@@ -177,15 +195,31 @@ Status publish_parts(EditCall& call, std::span<const Part> parts) {
   return rename_result(call, target);
 }
 
+// An error must show that the outcome is unknown, because the target has changed.
+Status mark_replaced_tree(const EditCall& call) {
+  const metadata::Edit& edit = call.edit;
+  if (!edit.replaces_head || edit.result_id == 0) return {};
+  const auto mark = [&]() -> Status {
+    const std::optional<Inode> replaced = TRY(call.find_inode(metadata::make_result_name(edit.id, edit.result_id)));
+    if (replaced) TRY(mark_tree(call, TRY(read_tree(call, replaced->id))));
+    return {};
+  };
+  const Status status = mark();
+  if (status || status.error().code == ErrorCode::kNotFound) return {};
+  return make_error(ErrorCode::kUnavailable, "the replaced tree is still writable: {}", status.error().message);
+}
+
 }  // namespace
 
 Status publish_edit(EditCall& call) {
-  if (TRY(is_published(call))) return {};
+  if (TRY(is_published(call))) return mark_replaced_tree(call);
   TRY(metadata::check_edit_is_live(call.etcd, call.edit, call.make_context()));
   const std::vector<Part> parts = TRY(settle_parts(call));
   TRY(check_parent_is_current(call));
   TRY(publish_parts(call, parts));
-  // No condition of the update covers the ancestors. If one was replaced, the update is only in its previous state.
+  TRY(mark_replaced_tree(call));
+  // An edit with `replaces_head` may have replaced an ancestor and not yet marked it. The update is then only in its
+  // previous state.
   const Status status = check_parent_is_current(call);
   return has_error_code(status, ErrorCode::kConflict) ? status : Status();
 }

@@ -1,9 +1,12 @@
 #include "vfs/edit/part_committer.h"
 
 #include "format/revision_merge.h"
+#include "metadata/edit/lost_writes.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 #include "overlay/tree_composer.h"
+#include "vfs/edit/file_attributes.h"
+#include "vfs/edit/target_locks.h"
 #include "vfs/flush/file_committer.h"
 
 namespace sparsefs::vfs {
@@ -24,6 +27,8 @@ class PartCommitter {
     const bool is_target = name_ == edit_.target;
     TRY(pin_parts());
     const metadata::Origin origin = edit_.part_count == 0 ? TRY(find_common_origin(id)) : edit_.base;
+    const TargetLocks locks(call_, id);
+    if (is_target) TRY(locks.wait_for_other_holders());
     // The head is pinned last, because compaction may replace it until then at no cost.
     Result<PinnedInode> head = session_.pin_head(id, {&name_, 1}, call_.make_context());
     if (has_error_code(head, ErrorCode::kStale)) return make_moved_error();
@@ -42,11 +47,14 @@ class PartCommitter {
         .author = call_.author,
         .guarded_name = name_};
     TRY(merge_parts(origin, is_base, request));
-    if (call_.caller.uid != 0 && metadata::get_cleared_set_id_bits(head_.inode.mode) != 0 && is_target) {
-      head_.inode.mode =
-          TRY(call_.directory_tree.set_attributes(id, {.clears_set_id_bits = true}, call_.make_context())).mode;
+    if (is_target) {
+      TRY(add_attribute_changes(request));
+      locks.add_conditions(head_.inode.head, request);
     }
-    show_commit(call_, head_.inode, request, TRY(send_commit(request)));
+    const Result<metadata::CommitResult> result = send_commit(request);
+    if (has_error_code(result, ErrorCode::kConflict) && is_target) TRY(locks.check_no_other_holder());
+    show_commit(call_, head_.inode, request, TRY(result));
+    locks.update_locked_file();
     return {};
   }
 
@@ -56,11 +64,25 @@ class PartCommitter {
                       edit_.part_count == 0 ? "it was cloned" : "the edit began");
   }
 
+  Status add_attribute_changes(metadata::CommitRequest& request) {
+    const auto copies = std::span(sources_).first(edit_.part_count == 0 ? 0 : sources_.size());
+    if (Inode inode = head_.inode; !TRY(apply_attribute_changes(call_, copies, inode))) return {};
+    // The pin does not say when the attributes were stored.
+    metadata::StoredInode stored = TRY(metadata::read_inode(call_.etcd, head_.inode.id, 0, call_.make_context()));
+    TRY(apply_attribute_changes(call_, copies, stored.inode));
+    const etcd::Put put = metadata::make_attributes_put(stored.inode);
+    request.conditions.push_back(etcd::require_mod_revision(put.key, stored.attributes_revision));
+    request.writes.emplace_back(put);
+    head_.inode = std::move(stored.inode);
+    return {};
+  }
+
   Status pin_parts() {
     sources_.resize(parts_.size());
     return call_.mount.pool.run_parallel(parts_.size(), kEditConcurrency, [&](size_t index) -> Status {
       sources_[index] = TRY(session_.pin_head(parts_[index].inode_id, {}, call_.make_context()));
       const Inode& inode = sources_[index].inode;
+      TRY(metadata::check_no_lost_write(inode));
       return inode.uid == call_.caller.uid ? Status() : call_.check_access(inode, S_IROTH, parts_[index].name);
     });
   }

@@ -1,11 +1,10 @@
 #include "vfs/edit/working_copies.h"
 
-#include <nlohmann/json.hpp>
-
 #include "maintenance/backup/snapshot_manager.h"
 #include "metadata/history/history.h"
 #include "metadata/history/unsynced_writes.h"
 #include "vfs/control/snapshot_view.h"
+#include "vfs/edit/file_attributes.h"
 #include "vfs/flush/first_save.h"
 
 namespace sparsefs::vfs {
@@ -29,11 +28,10 @@ metadata::Policy make_working_policy(const metadata::Policy& target_policy) {
 void add_working_attributes(Inode& inode, InodeId reference_id) {
   inode.extended_attributes[metadata::kReferenceAttribute] = std::format("{:016x}", reference_id);
   inode.extended_attributes.erase(metadata::kPreviousAttribute);
-  if (S_ISREG(inode.mode)) inode.extended_attributes[kWorkingCopyAttribute] = "";
+  inode.extended_attributes.erase(metadata::kLostWriteAttribute);
+  if (S_ISREG(inode.mode)) inode.extended_attributes[kWorkingCopyAttribute] = encode_first_attributes(inode);
   if (!S_ISDIR(inode.mode)) return;
-  // A directory in another working copy already has it.
-  inode.extended_attributes.emplace(kWorkingCopyAttribute,
-                                    nlohmann::json(metadata::format_policy_values(inode.own_policy)).dump());
+  metadata::set_published_policy(inode, metadata::get_published_policy(inode));
   inode.own_policy = make_working_policy(inode.policy);
 }
 
@@ -44,17 +42,19 @@ void give_to_caller(Inode& inode, const Caller& caller) {
   if (!S_ISDIR(inode.mode)) inode.mode &= ~(S_ISUID | S_ISGID);
 }
 
-// The empty head of such a file is no version of it.
+// The head of such a file may be no version of it.
 Status check_no_unpublished_save(const EditCall& call, const TreeState& tree) {
   std::set<InodeId> ids;
   for (const TreeEntry& entry : tree.entries) {
-    if (S_ISREG(entry.inode.mode) && entry.inode.head.revision.size == 0) ids.insert(entry.inode.id);
+    if (may_have_first_save(entry.inode)) ids.insert(entry.inode.id);
   }
   if (ids.empty()) return {};
-  for (const auto& write : TRY(metadata::list_unsynced_writes(call.etcd, ids, call.make_context()))) {
+  const auto writes = TRY(metadata::list_unsynced_writes(call.etcd, ids, call.make_context()));
+  for (const auto& write : writes) {
     const auto entry =
         std::ranges::find(tree.entries, write.inode_id, [](const auto& other) { return other.inode.id; });
-    if (write.cause != metadata::UnsyncedCause::kPolicy || write.base_sequence != entry->inode.head.sequence) continue;
+    const metadata::Head& head = entry->inode.head;
+    if (!metadata::is_unpublished_first_save(write, head) && !is_edit_of_first_save(write, head, writes)) continue;
     return make_error(ErrorCode::kIo, "the first save of {} is not published: sync it on host {}, or remove it",
                       tree.format_path(entry - tree.entries.begin()), metadata::quote_name(write.host_name));
   }
@@ -156,6 +156,7 @@ Status create_working_copies(const EditCall& call, const std::optional<TreeState
   const metadata::Edit& edit = call.edit;
   const Inode parent = TRY(call.directory_tree.get_inode(edit.target.parent, call.make_context()));
   TreeState part = tree.value_or(TreeState());
+  if (tree && S_ISREG(part.entries.front().inode.mode)) give_to_caller(part.entries.front().inode, call.caller);
   for (TreeEntry& entry : part.entries) {
     const InodeId parent_id = &entry == &part.entries.front() ? edit.id : part.entries[entry.parent_index].inode.id;
     add_working_attributes(entry.inode, S_ISDIR(entry.inode.mode) ? entry.inode.id : parent_id);
@@ -166,7 +167,6 @@ Status create_working_copies(const EditCall& call, const std::optional<TreeState
     TreeEntry& top = part.entries.front();
     top.parent_index = 0;
     top.name = edit.target.name;
-    if (S_ISREG(top.inode.mode)) give_to_caller(top.inode, call.caller);
     if (S_ISREG(top.inode.mode) && top.inode.id == edit.base.inode_id &&
         top.inode.head.sequence == edit.base.sequence) {
       requests.push_back({{{top}}, {edit.id, "base"}, {}, edit.get_base_copy_id()});
@@ -176,9 +176,8 @@ Status create_working_copies(const EditCall& call, const std::optional<TreeState
   }
   Inode directory = make_part_directory(call, parent);
   // The directory of the edit has the base of a file.
-  if (tree)
-    directory.extended_attributes.insert(
-        *part.entries.front().inode.extended_attributes.find(metadata::kReferenceAttribute));
+  const InodeId reference_id = tree ? metadata::find_reference_directory(part.entries.front().inode).value() : edit.id;
+  directory.extended_attributes[metadata::kReferenceAttribute] = std::format("{:016x}", reference_id);
   part.entries.insert(part.entries.begin(), {.inode = directory});
   for (uint64_t index = 0; index < edit.part_count; ++index) {
     requests.push_back({part, {edit.id, std::to_string(index)}, {}, edit.get_part_id(index)});
@@ -208,13 +207,8 @@ void remove_working_attributes(TreeState& tree) {
     Inode& inode = entry.inode;
     inode.extended_attributes.erase(metadata::kPreviousAttribute);
     inode.extended_attributes.erase(metadata::kReferenceAttribute);
-    const auto marker = inode.extended_attributes.extract(kWorkingCopyAttribute);
-    if (!marker || !S_ISDIR(inode.mode)) continue;
-    const auto values = nlohmann::json::parse(marker.mapped(), nullptr, false);
-    if (values.is_object()) {
-      inode.own_policy =
-          metadata::assign_policy_values({}, values.get<metadata::PolicyValues>()).value_or(metadata::Policy());
-    }
+    if (S_ISDIR(inode.mode)) inode.own_policy = metadata::get_published_policy(inode);
+    inode.extended_attributes.erase(kWorkingCopyAttribute);
   }
 }
 

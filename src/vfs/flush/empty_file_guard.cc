@@ -23,6 +23,30 @@ Result<bool> EmptyFileGuard::needs_direct_reads(KernelInode& node, const Caller&
   return TRY(find_unpublished_mount(node, /*is_for_writer=*/false, caller)).has_value();
 }
 
+Status EmptyFileGuard::check_edited_first_save(KernelInode& node, int open_flags, const Caller& caller) {
+  const int access_mode = open_flags & O_ACCMODE;
+  const bool may_repair =
+      access_mode == O_WRONLY || (access_mode == O_RDWR && (open_flags & (O_TRUNC | O_NONBLOCK)) != 0);
+  const InodeState state = inodes_.get_state(node);
+  if (may_repair || node.is_virtual() || state.inode.head.revision.size == 0 || !may_have_first_save(state.inode) ||
+      state.open.file->get_state().is_dirty) {
+    return {};
+  }
+  const auto writes = TRY(convert_io_result(
+      metadata::list_unsynced_writes(environment_.services.directory_tree.get_etcd(), {state.inode.id},
+                                     environment_.contexts.make_caller_context(caller.stop_token))));
+  for (const metadata::UnsyncedWrite& write : writes) {
+    if (!is_edit_of_first_save(write, state.inode.head, writes)) continue;
+    auto error = make_error(ErrorCode::kIo,
+                            "inode {} has the policy commit=fsync, was never synced, and lacks an edit by host {}. "
+                            "Restore its draft, sync the file to keep its head, or save it again",
+                            state.inode.id, metadata::quote_name(write.host_name));
+    spdlog::warn("an open fails: {}", error.error().message);
+    return error;
+  }
+  return {};
+}
+
 Status EmptyFileGuard::check_empty_read(const FileHandle& handle, const Caller& caller) {
   KernelInode& node = *handle.get_node();
   const auto mount_name = TRY(find_unpublished_mount(node, is_open_for_writing(handle.get_open_flags()), caller));

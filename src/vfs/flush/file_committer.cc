@@ -147,6 +147,11 @@ FileHandlePointer FileCommitter::find_opened_handle(KernelInode& node, ThreadId 
   return controller ? controller->get_executor().handles.find_opened_handle(thread_id) : nullptr;
 }
 
+std::vector<FileHandlePointer> FileCommitter::list_handles(KernelInode& node) {
+  const auto controller = find_controller(node);
+  return controller ? controller->get_executor().handles.list_handles() : std::vector<FileHandlePointer>();
+}
+
 void FileCommitter::exempt_from_flush(FileHandle& handle) { handle.get_flush_controller().exempt_from_flush(handle); }
 
 Status FileCommitter::sync_file(FileHandle& handle, const Caller& caller) {

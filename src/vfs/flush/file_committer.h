@@ -65,6 +65,7 @@ class FileCommitter {
   metadata::CommitPolicy get_commit_policy_for_open(KernelInode& node);
   // The newest usable handle of `node` that `thread_id` opened, or null.
   FileHandlePointer find_opened_handle(KernelInode& node, ThreadId thread_id) EXCLUDES(mutex_);
+  std::vector<FileHandlePointer> list_handles(KernelInode& node) EXCLUDES(mutex_);
   // The handle serves a control command, so its close must not commit the changes of other handles.
   void exempt_from_flush(FileHandle& handle);
 

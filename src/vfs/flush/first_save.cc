@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/clock.h"
+#include "metadata/namespace/policy_inheritance.h"
 #include "net/retry.h"
 
 namespace sparsefs::vfs {
@@ -18,6 +19,7 @@ constexpr Duration kMaxPollInterval{200};
 }  // namespace
 
 bool may_have_first_save(const metadata::Inode& inode) {
+  if (inode.head.revision.size == 0 && inode.extended_attributes.contains(metadata::kFormerFsyncAttribute)) return true;
   return S_ISREG(inode.mode) && inode.policy.commit == metadata::CommitPolicy::kFsync &&
          (inode.head.revision.size == 0 || !inode.head.is_synced);
 }
@@ -38,8 +40,19 @@ bool is_first_save(const overlay::FileState& file, const metadata::Head& head, s
     is_unconfirmed |= write.cause == UnsyncedCause::kUnconfirmedHead && !head.is_synced;
     has_other_writer |= write.cause != UnsyncedCause::kUnconfirmedHead && write.host_name != mount_name;
   }
-  // The save is repeated or continued. An edit in place always needs an fsync.
-  return is_unconfirmed && (file.was_emptied || (!file.overwrites_committed_bytes && !has_other_writer));
+  // The save is repeated or continued. An edit in place needs an fsync, unless the head has only a size.
+  const bool keeps_data = !file.overwrites_committed_bytes || head.revision.data_bytes == 0;
+  return is_unconfirmed && (file.was_emptied || (keeps_data && !has_other_writer));
+}
+
+bool is_edit_of_first_save(const UnsyncedWrite& write, const metadata::Head& head,
+                           std::span<const UnsyncedWrite> writes) {
+  const auto marks_head = [&](const UnsyncedWrite& other) {
+    return other.inode_id == write.inode_id && other.cause == UnsyncedCause::kUnconfirmedHead &&
+           other.base_sequence == head.sequence;
+  };
+  return write.cause == UnsyncedCause::kPolicy && write.base_sequence == head.sequence && write.is_closed &&
+         write.publication_deadline == Timestamp() && !head.is_synced && std::ranges::any_of(writes, marks_head);
 }
 
 const UnsyncedWrite* find_other_part(std::span<const UnsyncedWrite> writes, const UnsyncedWrite& own_write) {

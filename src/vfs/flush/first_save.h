@@ -17,6 +17,10 @@ bool may_have_first_save(const metadata::Inode& inode);
 // the file, and `mount_name` is the UnsyncedWrite::host_name of this mount.
 bool is_first_save(const overlay::FileState& file, const metadata::Head& head,
                    std::span<const metadata::UnsyncedWrite> writes, std::string_view mount_name);
+// Whether `write` is a closed and unsynced edit of `head`, a first save that nothing has confirmed. That head may then
+// only be the layout which the edit has filled. `writes` are keys of any files.
+bool is_edit_of_first_save(const metadata::UnsyncedWrite& write, const metadata::Head& head,
+                           std::span<const metadata::UnsyncedWrite> writes);
 // Returns another mount's write that the file would lack if that of `own_write` were published, or null.
 const metadata::UnsyncedWrite* find_other_part(std::span<const metadata::UnsyncedWrite> writes,
                                                const metadata::UnsyncedWrite& own_write);

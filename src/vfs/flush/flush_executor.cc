@@ -5,6 +5,9 @@
 #include <ranges>
 
 #include "vfs/flush/flush_rules.h"
+#include "metadata/edit/edit_names.h"
+#include "metadata/edit/lost_writes.h"
+#include "net/retry.h"
 #include "vfs/flush/policy_rules.h"
 #include "vfs/io_error.h"
 
@@ -49,6 +52,16 @@ void check_replacement(FlushEnvironment& shared, bool refuses_conflicts, DraftSa
   if (discard.cause == ClosePhase::kUnsynced ||
       environment.services.directory_tree.get_inode(discard.inode_id, context)) {
     discard.fallback = {};
+  }
+}
+
+// The draft holds the file's pin meanwhile, and a publication waits for that.
+void record_lost_write(const Environment& environment, InodeId inode_id) {
+  const Services& services = environment.services;
+  const CallContext limit{Deadline::max(), Priority::kCommit, environment.contexts.get_stop_token()};
+  for (net::Backoff backoff; !metadata::record_lost_writes(services.directory_tree.get_etcd(), {&inode_id, 1},
+                                                           services.host_name, environment.contexts.make_context());) {
+    if (!backoff.wait(limit)) return;
   }
 }
 
@@ -324,7 +337,11 @@ void FlushExecutor::discard_changes(const actions::DiscardChanges& action) {
       discards.record_discard(action.cause, action.unreported_failure_time, action.time, action.is_caused_by_stop);
   const bool refuses_conflicts = choose_conflict_policy(inode_state.inode.policy, inode_state.open.conflict_policy) ==
                                  metadata::ConflictPolicy::kRefuse;
-  discard.on_start = std::bind_front(check_replacement, std::ref(shared), refuses_conflicts);
+  const bool is_in_edit = metadata::find_reference_directory(inode_state.inode).has_value();
+  discard.on_start = [&environment = shared, refuses_conflicts, is_in_edit](DraftSaver::Discard& started) {
+    check_replacement(environment, refuses_conflicts, started);
+    if (is_in_edit) record_lost_write(environment.environment, started.inode_id);
+  };
   marker.reset();
   // First, so that a read which finds the changes gone also finds its handle revoked.
   for (const HandleId handle_id : action.changed_handle_ids) find_handle(handle_id)->record_lost_changes();

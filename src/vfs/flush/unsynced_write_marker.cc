@@ -138,7 +138,8 @@ std::optional<metadata::UnsyncedWrite> UnsyncedWriteMarker::take_missing_write()
 // A key that is not deleted fails a later call, and loses nothing.
 void UnsyncedWriteMarker::remove_first_save(const Caller& caller) {
   const Inode inode = inodes_.get_inode(node_);
-  if (node_.get_commit_policy() != CommitPolicy::kFsync || inode.head.revision.size > 0) return;
+  const bool may_have_key = node_.get_commit_policy() == CommitPolicy::kFsync || may_have_first_save(inode);
+  if (!may_have_key || inode.head.revision.size > 0) return;
   std::ignore =
       metadata::delete_unsynced_writes(environment_.services.directory_tree.get_etcd(), inode.id, std::nullopt,
                                        environment_.contexts.make_caller_context(caller.stop_token));

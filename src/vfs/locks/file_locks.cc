@@ -44,6 +44,7 @@ FileLocks::FileLocks(const Environment& environment, InodeTable& inodes, FileCom
       cluster_locks_(environment.services.cluster_locks),
       inodes_(inodes),
       committer_(committer),
+      validator_(validator),
       table_{inodes},
       databases_(environment, table_),
       guard_locks_(environment, inodes),
@@ -110,6 +111,18 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
       table_.get_locked_inode_number(node), query, contexts_.make_caller_context(caller.stop_token))));
   return range ? std::optional(FileLock{.mode = range->mode, .first = range->first, .last = range->last})
                : std::nullopt;
+}
+
+void FileLocks::move_locked_file(KernelInode& node, const Caller& caller) {
+  if (!inodes_.try_add_reference(node)) return;
+  const std::vector<FileHandlePointer> handles = committer_.list_handles(node);
+  const auto handle = std::ranges::find_if(handles, &FileHandle::has_requested_lock);
+  if (handle != handles.end()) {
+    const Status status =
+        validator_.validate_base(**handle, inodes_.get_inode(node).id, /*has_lock_elsewhere=*/false, caller);
+    if (!status) inodes_.get_file(node)->refuse_commits({ErrorCode::kStale, status.error().message});
+  }
+  inodes_.remove_reference(node);
 }
 
 void FileLocks::add_handle(FileHandle& handle) {

@@ -163,26 +163,29 @@ def test_writer_that_outlives_the_edit_cannot_change_the_directory(testbed, tree
     assert read_tree(testbed.cold / "tree") == {**FILES, "a": b"new a"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/directory-edit-strands-open-writer.md")
-def test_fsync_of_a_file_that_was_open_during_the_edit_reaches_its_path_or_fails(testbed, tree):
-    writer = testbed.open_file(tree / "a", expected=b"old a")
-    writer.write(0, b"new")
-    try:
-        with sparsefs.edit(tree) as copy:
-            (copy / "b").write_bytes(b"new b")
-        os.fsync(writer.descriptor)
-    except OSError:
-        return
-    testbed.assert_head(b"new a", "tree/a")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/directory-edit-detaches-snapshots.md")
-def test_snapshot_follows_the_rename_of_an_edited_directory(testbed, tree):
+def test_snapshots_follow_the_renames_of_an_edited_directory(testbed, tree):
     testbed.cluster.run("snapshot", "create", tree, "best")
-    with sparsefs.edit(tree):
-        pass
-    moved_tree = tree.rename(tree.with_name("moved"))
-    names = os.listdir(moved_tree / ".sparsefs/snapshots")
-    moved_tree.rename(tree)
-    testbed.cluster.run("snapshot", "delete", tree, "best")
-    assert names == ["best"]
+    testbed.cluster.run("snapshot", "create", tree / "nested", "inner")
+    for step in range(4):
+        with sparsefs.edit(tree) as copy:
+            (copy / "a").write_bytes(b"new")
+        testbed.cluster.run_with_config("gc")
+        tree = tree.rename(tree.with_name(f"step-{step}"))
+        assert read_tree(tree / ".sparsefs/snapshots/best") == FILES
+    nested = (tree / "nested").rename(tree.with_name("nested"))
+    assert os.listdir(nested / ".sparsefs/snapshots") == ["inner"]
+    for directory, name in [(tree, "best"), (nested, "inner")]:
+        testbed.cluster.run("snapshot", "delete", directory, name)
+
+
+def test_policy_of_a_working_copy_is_published_and_does_not_apply_before(testbed, tree):
+    testbed.cluster.run("policy", "set", tree, "keep_revisions=7")
+    with sparsefs.edit(tree) as copy:
+        (copy / "added").mkdir()
+        testbed.cluster.run("policy", "set", copy, "commit=fsync")
+        testbed.cluster.run("policy", "set", copy / "added", "conflict=append")
+        (copy / "a").write_bytes(b"new a")
+    policy = json.loads(testbed.cluster.run("policy", "show", testbed.cold / "tree/added", "--json").stdout)
+    assert (policy["commit"], policy["conflict"], policy["keep_revisions"]) == ("fsync", "append", 7)
+    assert policy["own_keys"] == ["conflict"]
+    testbed.assert_head(b"new a", "tree/a")

@@ -1,6 +1,6 @@
 """Edits beside kills, crashes, outages, lost replies, collection and compaction."""
 
-import base64
+import contextlib
 import errno
 import json
 import os
@@ -14,9 +14,9 @@ import pytest
 
 import sparsefs
 from harness.cluster import wait_until
-from support.edits import PYTHON_ENVIRONMENT, PausedEdit, patch_bytes, read_tree, write_at, write_tree
-from support.file_model import MIB, TIMEOUT_SECONDS, expect_errno
-from support.interceptors import refuse_commit, use_intercepted_mount
+from support.edits import PYTHON_ENVIRONMENT, PausedEdit, list_written_keys, patch_bytes, read_tree, write_at, write_tree
+from support.file_model import MIB, TIMEOUT_SECONDS, expect_errno, get_errno
+from support.interceptors import GRPC_PERMISSION_DENIED, refuse_commit, use_intercepted_mount
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 from support.maintenance_support import assert_committed, commit_deltas, measure_stored_bytes
 
@@ -41,18 +41,6 @@ def create_target(directory, kind):
 def start_edit_process(directory, kind):
     command = [sys.executable, "-c", EDIT_SOURCE, directory / "target", *SHARDS[kind]]
     return subprocess.Popen(command, env=PYTHON_ENVIRONMENT, stderr=subprocess.PIPE, text=True)
-
-
-def list_written_keys(body):
-    """Returns the keys that an etcd transaction puts or deletes."""
-
-    def visit(transaction):
-        for operation in transaction.get("success", []):
-            for kind in operation.keys() & {"request_put", "request_delete_range"}:
-                yield base64.b64decode(operation[kind]["key"])
-            yield from visit(operation.get("request_txn", {}))
-
-    return list(visit(json.loads(body or b"{}")))
 
 
 def changes_inode(body):
@@ -165,6 +153,47 @@ def test_failed_close_that_the_program_ignores_fails_the_edit(testbed):
             write_at(copy, 0, b"lost half")
         write_at(copy, MIB, b"committed half")
     testbed.assert_history(base)
+
+
+def refuse_history_entry(body, forward):
+    if not any(key.startswith(b"sparsefs/history/") for key in list_written_keys(body)):
+        return forward()
+    return 403, json.dumps({"code": GRPC_PERMISSION_DENIED, "message": "injected error"}).encode()
+
+
+@pytest.mark.parametrize("kind", SHARDS)
+def test_close_that_another_host_fails_in_an_outage_of_etcd_fails_the_edit(testbed, kind):
+    """The draft is lost, and a later commit deletes the key of the failed close."""
+    publisher = testbed.local
+    interceptor = use_intercepted_mount(testbed, SHORT_TIMEOUT_CONFIG)
+    before, _ = create_target(publisher / "", kind)
+    edit = PausedEdit(testbed, publisher / "target")
+    path = edit.get_path_on(publisher, testbed.local).parent / SHARDS[kind][0]
+    with path.open("ab", buffering=0) as file:
+        file.write(b"lost")
+        interceptor.intercept = lambda body, forward: None
+        assert get_errno(file.close) == errno.EIO
+    with interceptor.use_rule(refuse_history_entry):
+        wait_until(lambda: testbed.local.get_counter("lost_drafts") == 1, "the loss of the draft")
+    with contextlib.suppress(OSError), path.open("ab", buffering=0) as file:
+        file.write(b"committed")
+        get_errno(os.fsync, file.fileno())
+        os.fsync(file.fileno())
+    assert edit.finish() == 1
+    assert read_tree(testbed.cold / "") == before
+
+
+def test_fencing_of_another_host_with_unsynced_writes_fails_the_edit(start_cluster):
+    cluster = start_cluster(meta=1, config={"maintenance.interval": "200ms", "maintenance.fence_timeout": "15s"})
+    path = cluster.mounts[0] / "model"
+    with expect_errno(errno.EIO), sparsefs.edit(path) as copy:
+        copy.write_bytes(b"committed half")
+        with (cluster.mounts[1] / copy.relative_to(cluster.mounts[0])).open("ab", buffering=0) as file:
+            file.write(b"lost half")
+            cluster.kill("mount-1")
+            get_errno(file.close)
+        wait_until(lambda: cluster.get_metric("maintenance-0", "fenced_hosts_total") == 1)
+    assert not path.exists()
 
 
 def test_store_outage_fails_the_edit_and_the_next_one_succeeds(testbed):

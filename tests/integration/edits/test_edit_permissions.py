@@ -154,19 +154,67 @@ def test_chmod_after_an_edit_of_the_directory_applies_to_its_snapshots(testbed, 
     assert user.get_errno((snapshot / "nested/model").read_bytes) == errno.EACCES
 
 
+def test_chmod_after_an_edit_and_a_rename_of_the_directory_applies_to_its_snapshots(testbed, user, snapshot):
+    edit_file(testbed.remote / "run", "nested/model")
+    moved = (testbed.local / "run").rename(testbed.local / "moved")
+    path = moved / snapshot.relative_to(snapshot.parents[2]) / "nested/model"
+    assert user.call(path.read_bytes) == b"weights"
+    (moved / "nested/model").chmod(0o700)
+    error_number = user.get_errno(path.read_bytes)
+    moved.rename(testbed.local / "run")
+    assert error_number == errno.EACCES
+
+
 def move_into_failed_edit(path):
     with contextlib.suppress(InterruptedError), sparsefs.edit(path.with_name("new")) as copy:
         path.rename(copy)
         raise InterruptedError
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/edit-collection-ignores-modes.md")
-def test_collection_of_an_edit_removes_no_file_that_its_user_could_not_remove(testbed, user):
+def replace_by_empty_directory(path):
+    path.with_name("empty").mkdir()
+    with sparsefs.edit(path, source=path.with_name("empty")):
+        pass
+
+
+def replace_protected_file(path):
+    write_tree(path.with_name("forged"), {"protected/model": b"forgery"})
+    with sparsefs.edit(path, source=path.with_name("forged")):
+        pass
+
+
+def move_protected_directory(path):
+    with sparsefs.edit(path) as copy:
+        (copy / "protected").rename(copy / "renamed")
+
+
+@pytest.mark.parametrize(
+    ("change", "error_number"),
+    [
+        (move_into_failed_edit, errno.EXDEV),
+        (replace_by_empty_directory, errno.EACCES),
+        (replace_protected_file, errno.EACCES),
+        (move_protected_directory, 0),
+    ],
+)
+def test_edit_removes_no_file_that_its_user_could_not_remove(testbed, user, change, error_number):
     tree = testbed.local / "tree"
     write_tree(tree, {"protected/model": b"weights"})
     for path in (tree, tree.parent):
         path.chmod(0o777)
     assert user.get_errno(os.unlink, tree / "protected/model") == errno.EACCES
-    user.try_call(move_into_failed_edit, tree)
+    assert user.get_errno(change, tree) == error_number
     testbed.cluster.run_with_config("gc")
-    assert b"weights" in read_tree(testbed.remote.directory).values()
+    assert list(read_tree(testbed.remote / "tree").values()) == [b"weights"]
+
+
+def change_mode(path):
+    with sparsefs.edit(path) as copy:
+        copy.write_bytes(b"new")
+        copy.chmod(0o777)
+
+
+def test_only_the_owner_publishes_a_mode(testbed, user):
+    create_owned_file(testbed.local / "model", b"old", 0o660, SECOND_UID, SHARED_GID)
+    assert user.get_errno(change_mode, testbed.local / "model") == errno.EACCES
+    testbed.assert_head(b"old")

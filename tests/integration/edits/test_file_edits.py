@@ -27,7 +27,6 @@ def test_edit_makes_one_synced_revision_of_the_same_file(testbed):
         assert copy.name == "model" and copy.read_bytes() == base
         for offset in range(20):
             write_at(copy, offset, b"x")
-        copy.chmod(0o600)
         assert sorted(os.listdir(testbed.local.directory)) == ["link", "model"]
         assert os.listxattr(copy) == ["user.step"]
         testbed.assert_history(base)
@@ -285,3 +284,31 @@ def test_open_file_beside_the_working_copy_is_refused_unless_it_is_empty(testbed
         testbed.open_file(copy.with_name("model.lock"), os.O_RDWR | os.O_CREAT)
         copy.write_bytes(b"new")
     testbed.assert_history(base, b"new")
+
+
+def test_edit_publishes_the_mode_and_the_extended_attributes_of_its_working_copy(testbed):
+    path = testbed.local / "model"
+    path.write_bytes(b"old")
+    for name in ("user.kept", "user.removed"):
+        os.setxattr(path, name, b"old")
+    with sparsefs.edit(path) as copy:
+        copy.chmod(0o600)
+        os.setxattr(copy, "user.added", b"new")
+        os.removexattr(copy, "user.removed")
+        assert path.stat().st_mode & 0o777 == 0o644
+    for result in (path, testbed.cold / "model"):
+        assert result.stat().st_mode & 0o777 == 0o600
+        assert {name: os.getxattr(result, name) for name in os.listxattr(result)} == {
+            "user.kept": b"old",
+            "user.added": b"new",
+        }
+
+
+def test_temporary_file_that_replaces_the_working_copy_leaves_the_mode(testbed):
+    path = testbed.local / "model"
+    path.write_bytes(b"old")
+    with sparsefs.edit(path) as copy:
+        copy.with_name("temporary").touch(0o600)
+        copy.with_name("temporary").replace(copy)
+        path.chmod(0o640)
+    assert (testbed.cold / "model").stat().st_mode & 0o777 == 0o640

@@ -1,5 +1,6 @@
 """With `commit=fsync`, a close stores a draft or fails, and the last close publishes a first save."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -144,8 +145,8 @@ def test_snapshot_has_closed_files_and_omits_unpublished_ones(testbed):
 
 
 @pytest.mark.parametrize("repeats_remotely", [False, True])
-@pytest.mark.parametrize(("mode", "expected"), [("wb", b"second"), ("ab", b"first,second"), ("r+b", b"first,")])
-def test_close_publishes_a_repeated_or_continued_save_but_no_edit(testbed, mode, expected, repeats_remotely):
+@pytest.mark.parametrize(("mode", "expected"), [("wb", b"second"), ("ab", b"first,second")])
+def test_close_publishes_a_repeated_or_continued_save(testbed, mode, expected, repeats_remotely):
     (testbed.local / "model").write_bytes(b"first,")
     with ((testbed.remote if repeats_remotely else testbed.local) / "model").open(mode) as file:
         file.write(b"second")
@@ -242,11 +243,12 @@ def test_move_by_sendfile_keeps_an_unpublished_file_and_a_lock_needs_no_contents
     testbed.assert_head(b"weights", "run/model")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-save-reads-as-empty-or-zeros.md")
 def test_unpublished_file_stays_unreadable_without_its_policy(testbed):
     write_unpublished_file(testbed.local / "run/model", b"weights")
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=inherit")
     assert get_errno((testbed.remote / "run/model").read_bytes) == errno.EIO
+    (testbed.remote / "run/model").write_bytes(b"")
+    testbed.assert_head(b"", "run/model")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-save-reads-as-empty-or-zeros.md")
@@ -256,8 +258,53 @@ def test_tar_does_not_archive_an_unpublished_file_as_empty(testbed):
     assert result.returncode != 0 or b"weights" in result.stdout
 
 
+@pytest.mark.parametrize("script", ["[ -s model ] || cp source model", "cp source model"])
+def test_restarted_job_that_calls_stat_repeats_a_killed_save(testbed, script):
+    """These need the size 0 and no error from the `stat` that tar also sends."""
+    (testbed.remote / "source").write_bytes(b"complete")
+    Job(testbed).run_statements(f"{OPEN_FILE}; os.write(fd, b'half')").kill_process()
+    subprocess.run(["sh", "-c", script], cwd=testbed.remote / "", check=True)
+    testbed.assert_head(b"complete")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/first-save-reads-as-empty-or-zeros.md")
-def test_new_file_that_is_sized_and_then_filled_does_not_read_as_zeros(testbed):
-    script = "truncate -s 7 model && printf weights | dd of=model conv=notrunc"
+def test_exception_does_not_publish_half_of_a_first_save(testbed):
+    """test_call_directly_after_the_close_sees_a_new_file sends the same requests, and needs the publication."""
+    with contextlib.suppress(InterruptedError), (testbed.local / "model").open("wb") as file:
+        file.write(b"half")
+        raise InterruptedError
+    assert get_errno((testbed.remote / "model").read_bytes) == errno.EIO
+
+
+@pytest.mark.parametrize("size_command", ["truncate -s 7", "fallocate -l 7"])
+def test_new_file_that_is_sized_and_then_filled_is_published(testbed, size_command):
+    script = f"{size_command} model && printf weights | dd of=model conv=notrunc"
     subprocess.run(["sh", "-c", script], cwd=testbed.local / "", check=True)
-    assert subprocess.run(["cat", testbed.remote / "model"], capture_output=True, check=False).stdout != bytes(7)
+    testbed.assert_head(b"weights")
+
+
+@pytest.mark.parametrize("fills_remotely", [False, True])
+@pytest.mark.parametrize("repair", ["restore", "sync", "save"])
+def test_first_save_that_lacks_a_closed_edit_is_not_read(testbed, repair, fills_remotely):
+    path = testbed.local / "model"
+    path.write_bytes(b"header" + bytes(7))
+    assert (testbed.remote / "model").read_bytes() == b"header" + bytes(7)
+    with ((testbed.remote if fills_remotely else testbed.local) / "model").open("r+b") as file:
+        file.write(b"HEADERweights")
+    for host in (testbed.local, testbed.remote):
+        for flags in (os.O_RDONLY, os.O_RDWR):
+            assert get_errno(os.open, host / "model", flags) == errno.EIO
+    assert testbed.cluster.run("edit", path, "--", "true", "{}", check=False).returncode == 1
+    if repair == "restore":
+        testbed.cluster.run("restore", path, str(testbed.get_log()[-1]["sequence"]))
+    elif repair == "sync":
+        assert [subprocess.run(["sync", path], check=False).returncode for _ in range(2)] == [1, 0]
+    else:
+        path.write_bytes(b"HEADERweights")
+    testbed.assert_head(b"header" + bytes(7) if repair == "sync" else b"HEADERweights")
+
+
+def test_first_save_stays_readable_after_a_killed_edit(testbed):
+    (testbed.local / "model").write_bytes(b"complete")
+    Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'half')").kill_process()
+    testbed.assert_draft(b"complete", b"halflete")

@@ -1,5 +1,7 @@
 """Runs `sparsefs edit` and `merge`, and inspects what they leave."""
 
+import base64
+import json
 import os
 import subprocess
 import sys
@@ -43,6 +45,18 @@ def write_tree(directory, files):
     for name, contents in files.items():
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / name).write_bytes(contents)
+
+
+def list_written_keys(body):
+    """Returns the keys that an etcd transaction puts or deletes."""
+
+    def visit(transaction):
+        for operation in transaction.get("success", []):
+            for kind in operation.keys() & {"request_put", "request_delete_range"}:
+                yield base64.b64decode(operation[kind]["key"])
+            yield from visit(operation.get("request_txn", {}))
+
+    return list(visit(json.loads(body or b"{}")))
 
 
 class PausedEdit:

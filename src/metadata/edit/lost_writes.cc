@@ -1,0 +1,54 @@
+#include "metadata/edit/lost_writes.h"
+
+#include <sys/stat.h>
+
+#include <ranges>
+
+#include "metadata/edit/edit_names.h"
+#include "metadata/keys.h"
+#include "metadata/records.h"
+#include "metadata/session/pins.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+constexpr size_t kInodesPerTransaction = 32;
+
+// Returns false if the attributes of a file have changed meanwhile.
+Result<bool> try_record_batch(etcd::KeyValueStore& etcd, std::span<const InodeId> ids, const std::string& host_name,
+                              const CallContext& context) {
+  etcd::Transaction read;
+  for (const InodeId id : ids) read.add_get(make_inode_get(id));
+  const auto result = TRY(etcd.execute(read, context));
+  etcd::Transaction update;
+  for (const auto& [id, inode_keys] : std::views::zip(ids, result.results)) {
+    // A damaged inode fails its edit by itself, and must not keep its host from being fenced.
+    Result<StoredInode> stored = decode_inode(id, inode_keys, 0);
+    if (!stored || !S_ISREG(stored->inode.mode) || !find_reference_directory(stored->inode)) continue;
+    if (!stored->inode.extended_attributes.emplace(kLostWriteAttribute, host_name).second) continue;
+    update.conditions.push_back(etcd::require_mod_revision(keys::format_attributes(id), stored->attributes_revision));
+    update.on_success.emplace_back(make_attributes_put(stored->inode));
+  }
+  return update.on_success.empty() || TRY(etcd.execute(update, context)).succeeded;
+}
+
+}  // namespace
+
+Status record_lost_writes(etcd::KeyValueStore& etcd, std::span<const InodeId> ids, const std::string& host_name,
+                          const CallContext& context) {
+  for (const auto batch : ids | std::views::chunk(kInodesPerTransaction)) {
+    while (!TRY(try_record_batch(etcd, batch, host_name, context))) {
+      TRY(check_context(context, "recording the lost writes of an edit"));
+    }
+  }
+  return {};
+}
+
+Status check_no_lost_write(const Inode& inode) {
+  const auto found = inode.extended_attributes.find(kLostWriteAttribute);
+  if (found == inode.extended_attributes.end()) return {};
+  return make_error(ErrorCode::kIo, "host {} has discarded writes to inode {}, or was fenced while it had it open",
+                    quote_name(found->second), inode.id);
+}
+
+}  // namespace sparsefs::metadata

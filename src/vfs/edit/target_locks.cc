@@ -1,0 +1,57 @@
+#include "vfs/edit/target_locks.h"
+
+#include "metadata/locks/guard_lock_selection.h"
+#include "metadata/locks/lock_table.h"
+#include "metadata/records.h"
+#include "net/retry.h"
+#include "vfs/locks/file_locks.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+constexpr Duration kReleaseTimeout{2000};
+
+}  // namespace
+
+TargetLocks::TargetLocks(const EditCall& call, InodeId id)
+    : call_(call), id_(id), held_locks_(call.mount.file_locks.get_guard_locks().list_held_locks(call.caller.thread_id)) {}
+
+etcd::Compare TargetLocks::make_condition() const {
+  const std::string prefix = metadata::format_kind_prefix(id_, metadata::LockKind::kExclusive);
+  etcd::Sequence grant_sequence = 0;
+  for (const metadata::GuardLock& lock : held_locks_) {
+    if (lock.inode_id == id_) grant_sequence = std::max(grant_sequence, lock.grant_sequence);
+  }
+  etcd::Compare condition = etcd::require_unchanged_since(prefix, grant_sequence);
+  condition.range_end = etcd::get_prefix_end(prefix);
+  return condition;
+}
+
+Status TargetLocks::check_no_other_holder() const {
+  if (TRY(call_.etcd.execute({{make_condition()}}, call_.make_context())).succeeded) return {};
+  return make_error(ErrorCode::kConflict, "another process has a write lock on {}",
+                    metadata::quote_name(call_.edit.target.name));
+}
+
+Status TargetLocks::wait_for_other_holders() const {
+  const CallContext limit = call_.make_context().with_timeout(kReleaseTimeout);
+  for (net::Backoff backoff;;) {
+    Status status = check_no_other_holder();
+    if (!has_error_code(status, ErrorCode::kConflict) || !backoff.wait(limit)) return status;
+  }
+}
+
+void TargetLocks::add_conditions(const metadata::Head& head, metadata::CommitRequest& request) const {
+  request.conditions.push_back(make_condition());
+  request.guard_locks = metadata::select_guard_locks(held_locks_, id_);
+  for (metadata::GuardLock& lock : request.guard_locks) lock.read_sequence = head.get_order();
+}
+
+void TargetLocks::update_locked_file() const {
+  if (!std::ranges::contains(held_locks_, id_, &metadata::GuardLock::inode_id)) return;
+  if (const KernelInodePointer node = call_.mount.inodes.find_open_node(id_)) {
+    call_.mount.file_locks.move_locked_file(*node, call_.caller);
+  }
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "vfs/edit/edit_call.h"
+
+namespace sparsefs::vfs {
+
+// Keeps the commit of an edit from falling inside the update of a lock's holder, which would then revert it. The caller
+// of the edit may be that holder, in the sense of GuardLockTable::list_held_locks().
+class TargetLocks {
+ public:
+  TargetLocks(const EditCall& call, InodeId id);
+
+  // Fails with kConflict while anyone else has a write lock on the file.
+  Status check_no_other_holder() const;
+  // The same after a wait, because the release of a lock can follow the return of its close.
+  Status wait_for_other_holders() const;
+  // Makes that check part of a commit over `head`, which also records the caller's lock files.
+  void add_conditions(const metadata::Head& head, metadata::CommitRequest& request) const;
+  // After that commit. A file that the caller has locked follows it, or else can commit no more.
+  void update_locked_file() const;
+
+ private:
+  etcd::Compare make_condition() const;
+
+  const EditCall& call_;
+  const InodeId id_;
+  const std::vector<metadata::GuardLock> held_locks_;
+};
+
+}  // namespace sparsefs::vfs
