@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <ranges>
+#include <set>
 
 #include "etcd/compaction_retry.h"
 #include "metadata/backup/snapshots.h"

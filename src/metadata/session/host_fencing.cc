@@ -1,5 +1,7 @@
 #include "metadata/session/host_fencing.h"
 
+#include <set>
+
 #include "metadata/edit/edit_names.h"
 #include "metadata/edit/lost_writes.h"
 #include "metadata/keys.h"

@@ -1,6 +1,7 @@
 #include "vfs/edit/protected_entries.h"
 
 #include <ranges>
+#include <set>
 
 namespace sparsefs::vfs {
 namespace {

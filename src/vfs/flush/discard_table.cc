@@ -122,6 +122,15 @@ std::vector<std::shared_ptr<const ExitWatch>> DiscardTable::copy_closers(InodeId
   return list_closers(inode_id);
 }
 
+void DiscardTable::store_closer_results() {
+  MutexLock lock(mutex_);
+  std::set<InodeId> inode_ids;
+  for (const auto& [inode_id, closer] : closers_) {
+    if (closer->has_exited_successfully()) inode_ids.insert(inode_id);
+  }
+  for (const InodeId inode_id : inode_ids) classify_closers(inode_id);
+}
+
 void DiscardTable::forget_closers(InodeId inode_id) {
   MutexLock lock(mutex_);
   closers_.erase(inode_id);

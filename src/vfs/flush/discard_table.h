@@ -43,6 +43,8 @@ class DiscardTable {
   // its restart, nor is any process once it has exited with 0.
   void watch_closer(InodeId inode_id, std::shared_ptr<const ExitWatch> closer) EXCLUDES(mutex_);
   std::vector<std::shared_ptr<const ExitWatch>> copy_closers(InodeId inode_id) EXCLUDES(mutex_);
+  // Stores the results of the closers that have ended, before the end of this process ends their watches.
+  void store_closer_results() EXCLUDES(mutex_);
   // A later save has overwritten every change of the watched closers.
   void forget_closers(InodeId inode_id) EXCLUDES(mutex_);
   void record_failed_utime(InodeId inode_id) EXCLUDES(mutex_);

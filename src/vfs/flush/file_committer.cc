@@ -136,7 +136,8 @@ void FileCommitter::add_handle(const FileHandlePointer& handle) {
   // Nobody waits for the rows of a working copy, and a commit in the middle of a chunk prevents its reuse.
   if (node->get_commit_policy() == metadata::CommitPolicy::kAlways &&
       !metadata::is_working_copy(shared_.inodes.get_inode(*node))) {
-    periodic_commits_.add_file(handle->get_flush_controller().shared_from_this());
+    periodic_commits_.add_file(handle->get_flush_controller().shared_from_this(),
+ (handle->get_open_flags() & O_EXCL) != 0);
   }
 }
 
@@ -347,6 +348,7 @@ bool FileCommitter::is_idle() {
 void FileCommitter::wait_until_idle(Deadline deadline) {
   for (const auto& controller : list_controllers()) controller->wait_until_idle(deadline);
   shared_.drafts.wait_until_idle(deadline);
+  shared_.discards.store_closer_results();
 }
 
 std::vector<std::shared_ptr<FlushController>> FileCommitter::list_controllers() {

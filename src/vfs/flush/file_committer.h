@@ -66,6 +66,10 @@ class FileCommitter {
   // The newest usable handle of `node` that `thread_id` opened, or null.
   FileHandlePointer find_opened_handle(KernelInode& node, ThreadId thread_id) EXCLUDES(mutex_);
   std::vector<FileHandlePointer> list_handles(KernelInode& node) EXCLUDES(mutex_);
+  // See FlushEnvironment::on_first_change.
+  void set_first_change_callback(std::function<void(const FileHandle&)> callback) {
+    shared_.on_first_change = std::move(callback);
+  }
   // The handle serves a control command, so its close must not commit the changes of other handles.
   void exempt_from_flush(FileHandle& handle);
 

@@ -63,6 +63,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   Status flush_file(const FileHandle* handle, const Caller& caller, CutMode mode, CommitKind kind);
   // Flushes a file with `commit=always`. As after a failed fsync, the changes stay dirty if that fails.
   void run_periodic_commit();
+  // Whether the file is open, has at most one page, and has no committed byte.
+  bool is_small_and_uncommitted();
   Status sync_and_close(FileHandle& handle, const Caller& caller);
 
   // The steps of a FLUSH: the first, and then one of the next two.

@@ -232,7 +232,8 @@ void record_death_at_close(Transition& transition, const events::CloseEndedWitho
   record_failed_writer(state, event.handle_id, closer.process, /*is_ending=*/true);
   std::vector<HandleFacts> facts = describe_handles(state, event.handle_id, closer.process);
   // The stores of the only mapper are its own changes, as a write is.
-  if (event.is_only_mapper && state.writers.handles.size() == 1) facts.front().has_positioned_write = true;
+  if (event.is_only_mapper && facts.size() == 1 && are_other_handles_idle(state, event.handle_id))
+    facts.front().has_positioned_write = true;
   record_death(transition, choose_death_policy(state.file.commit_policy, state.file.name, facts), details);
 }
 

@@ -45,6 +45,7 @@ void WriterInspector::detect_killed_mapper(FileHandle& handle) {
   std::optional<ProcessId> mapper_id;
   {
     MutexLock lock(executor_.mutex);
+    if (executor_.get_state().writers.handles.size() > 1) executor_.observe_handles();
     mapper_id = find_closed_mapper(executor_.get_state(), executor_.find_handle_id(handle));
   }
   if (!mapper_id || !may_interrupt_stores(processes_.get_process_status(*mapper_id).signal_number)) return;

@@ -20,11 +20,14 @@ bool may_have_stores(const FlushState& state, const HandleRecord& handle) {
   return handle.observed.is_mappable && (state.has_pending_writeback() || state.file.may_have_cached_pages);
 }
 
+bool has_no_stores(const FlushState& state, const HandleRecord& handle) {
+  // Writeback that began before its mmap() can carry the stores of a handle that uses the page cache.
+  return !handle.observed.uses_page_cache && !may_opener_have_mapping(handle) &&
+         !state.is_pending(handle.possible_store_flush);
+}
+
 bool are_stores_foreign(const FlushState& state, HandleId handle_id, ProcessIdentity process) {
-  const HandleRecord& handle = state.writers.handles.at(handle_id);
-  // Writeback that began before its mmap() can carry the stores of such a handle.
-  if (handle.observed.uses_page_cache) return false;
-  if (may_opener_have_mapping(handle) || state.is_pending(handle.possible_store_flush)) return false;
+  if (!has_no_stores(state, state.writers.handles.at(handle_id))) return false;
   const auto may_be_process = [&](const ProcessRecord& other) {
     return compare_processes(other.process, process).value_or(true);
   };
@@ -136,14 +139,16 @@ size_t count_other_open_handles(const FlushState& state, HandleId handle_id, Pro
   return std::max(opened_count, found->second.other_descriptor_count);
 }
 
+bool are_other_handles_idle(const FlushState& state, HandleId handle_id) {
+  return std::ranges::all_of(state.writers.handles, [&](const auto& entry) {
+    const auto& [other_id, other] = entry;
+    const bool may_have_stored = other.observed.is_mappable && !has_no_stores(state, other);
+    return other_id == handle_id || (!may_have_stored && !state.is_pending(other.change_flush));
+  });
+}
+
 std::optional<ProcessId> find_closed_mapper(const FlushState& state, HandleId handle_id) {
-  const auto may_have_other_changes = [&](const auto& entry) {
-    return entry.first != handle_id &&
-           (entry.second.observed.is_mappable || state.is_pending(entry.second.change_flush));
-  };
-  if (!state.has_handle(handle_id) || std::ranges::any_of(state.writers.handles, may_have_other_changes)) {
-    return std::nullopt;
-  }
+  if (!state.has_handle(handle_id) || !are_other_handles_idle(state, handle_id)) return std::nullopt;
   const HandleRecord& handle = state.writers.handles.at(handle_id);
   return handle.processes.size() == 1 && !has_unclosed_process(handle) ? find_opener(handle) : std::nullopt;
 }

@@ -34,9 +34,6 @@ bool has_unfinished_edit(const FlushState& state);
 std::vector<HandleId> list_affected_handles(const FlushState& state);
 // The handles other than `handle_id`, which may be untracked, that `process` certainly still has a descriptor of.
 size_t count_other_open_handles(const FlushState& state, HandleId handle_id, ProcessIdentity process);
-// The opener of `handle_id`, which may be untracked, if the opener has closed that handle, the handle has no other
-// known process, and no other handle is O_RDWR or has changes. Beside such a handle, it may only have read its mapping.
-std::optional<ProcessId> find_closed_mapper(const FlushState& state, HandleId handle_id);
 // Of the oldest O_RDWR handle. See OpenerFacts.
 uint64_t get_first_open_tick_count(const FlushState& state);
 bool has_mappable_handle(const FlushState& state);
@@ -48,6 +45,11 @@ HandleId find_held_handle(const FlushState& state, ProcessId process_id, bool in
 
 // The checks of a handle end at its first change, so that they cost a writer nothing.
 bool may_opener_have_mapping(const HandleRecord& handle);
+// Whether no handle but `handle_id` has a pending change or can have stored to a mapping.
+bool are_other_handles_idle(const FlushState& state, HandleId handle_id);
+// The opener of `handle_id`, which may be untracked, if the opener has closed that handle, the handle has no other
+// known process, and the other handles are idle. Beside any other, it may only have read its mapping.
+std::optional<ProcessId> find_closed_mapper(const FlushState& state, HandleId handle_id);
 // The processes of `handle` that may have made a pending change through it, or stores that are not written back.
 std::set<ProcessId> list_possible_writers(const FlushState& state, const HandleRecord& handle);
 // The openers and writers that have not ended, with kUnknownProcess for any that is unidentified. Nothing if one of

@@ -64,6 +64,7 @@ void FlushExecutor::import_state(const SavedFlushExecutor& saved, const ObjectTa
 
 // Not carried: closers_, crashed_mappings_. The import writes log_ again.
 SavedDiscardTable DiscardTable::export_state() {
+  store_closer_results();
   const MutexLock lock(mutex_);
   return {entries_, unsynced_close_count_, dirty_files_, unchecked_names_};
 }

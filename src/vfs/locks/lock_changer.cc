@@ -106,7 +106,8 @@ Result<bool> LockChanger::try_lock_in_cluster(LockedFile& file, LockAttempt& att
   KernelInode& node = *attempt.handle.get_node();
   const bool is_table_lock = databases_.is_table_lock(node, request);
   const bool is_blocking = attempt.wait != nullptr;
-  if (is_table_lock && request.mode == LockMode::kShared && is_blocking) TRY(check_table_not_remote(node));
+  if (is_table_lock && request.mode == LockMode::kShared && is_blocking && !attempt.is_first_of_handle)
+    TRY(check_table_not_remote(node));
   Result<bool> is_granted = try_extend_grant(file, attempt, locks.get_cluster_range(request, scope));
   if (is_table_lock && request.mode == LockMode::kExclusive && is_granted && (*is_granted || !is_blocking))
     inodes_.get_locks().set_table_remote(node, !*is_granted);
@@ -126,7 +127,7 @@ Result<bool> LockChanger::try_lock_in_cluster(LockedFile& file, LockAttempt& att
 }
 
 // If its nonblocking write lock is refused, LMDB assumes a table in shared memory, and joins it under a blocking read
-// lock. Its mutex would then admit a writer on each host.
+// lock through the same descriptor. Its mutex would then admit a writer on each host.
 Status LockChanger::check_table_not_remote(KernelInode& node) {
   const InodeState state = inodes_.get_state(node);
   if (!state.open.is_table_remote || node.is_locked()) return {};

@@ -447,7 +447,6 @@ def test_former_holder_cannot_commit_after_a_next_holder_on_its_host(testbed):
     holder.run_statements(REWRITE, errno.ESTALE)
 
 
-@mark_lost_update("a flushed handle counts as a completed save")
 def test_idle_open_leaves_the_lost_lock_on_an_open_file(testbed):
     holder = lose_lock(testbed, "lock")
     holder.run_statements("fd = os.open(path, os.O_RDWR); os.close(os.dup(fd))")

@@ -455,7 +455,6 @@ def test_crash_is_not_reported_for_an_unrelated_replacement(testbed, events):
     sync_path(testbed.local / "model")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new mount does not know how the first command ended")
 @pytest.mark.parametrize("is_cold", [False, True])
 def test_fsync_after_a_restart_of_the_mount_includes_the_edit_of_an_earlier_command_or_fails(testbed, is_cold):
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")

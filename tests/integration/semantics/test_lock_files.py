@@ -120,3 +120,16 @@ def test_other_host_reads_the_owner_of_an_open_marker(testbed):
         marker.write(b"1234\nhost\n")
         with (testbed.remote / "lock").open("rb") as waiter:
             assert waiter.read() == b"1234\nhost\n"
+
+
+def test_other_host_reads_the_owner_of_an_open_marker_with_commit_always(testbed):
+    """A marker that waited for the periodic commit would leave one revision of the log too."""
+    testbed.cluster.run("policy", "set", testbed.local / "", "commit=always")
+    testbed.use_private_mount()
+    with (testbed.local / "log").open("ab", buffering=0) as log:
+        for index in range(12):
+            log.write(b"row")
+            with (testbed.local / str(index)).open("xb", buffering=0) as marker:
+                marker.write(b"1234\nhost\n")
+                wait_until((testbed.remote / str(index)).read_bytes, "the commit of the marker")
+        assert len(testbed.get_log("log")) < 11

@@ -76,6 +76,26 @@ def test_idle_holder_does_not_publish_the_stores_of_a_living_mapper(testbed, sta
     testbed.assert_head(apply_delta(base, b"full"))
 
 
+@requires_shared_mappings
+@pytest.mark.parametrize("policy", ["commit=close", "commit=fsync"])
+def test_unlock_publishes_the_finished_stores_of_a_living_worker(testbed, policy):
+    """The `memmap` case above sends the same requests, and needs no commit."""
+    base = publish_synced_file(testbed)
+    testbed.cluster.run("policy", "set", testbed.remote / "", policy)
+    Job(testbed).run_statements(f"{OPEN_FILE}; mapping = mmap.mmap(fd, 0); os.close(fd); mapping[:4] = b'done'")
+    lock_and_unlock(testbed)
+    testbed.assert_head(apply_delta(base, b"done"))
+
+
+def test_unlock_publishes_the_finished_writes_of_a_worker_that_closed_a_duplicate(testbed):
+    """Likewise for the unsynced edit above."""
+    base = publish_synced_file(testbed)
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    Job(testbed).run_statements(f"{OPEN_FILE}; os.write(fd, b'done'); os.close(os.dup(fd))")
+    lock_and_unlock(testbed)
+    testbed.assert_head(apply_delta(base, b"done"))
+
+
 def start_record_writer(testbed, offset):
     return Job(testbed).run_statements(
         f"{OPEN_FILE}; fcntl.lockf(fd, fcntl.LOCK_EX, 8, {offset}); os.pwrite(fd, b'half', {offset})"
@@ -152,7 +172,6 @@ def test_killed_mapped_edit_under_a_range_lock_keeps_a_synced_head(testbed):
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any other writable handle disables the protection")
 @pytest.mark.parametrize(
     "statements",
     [MAP_AND_EDIT_RECORD, f"{OPEN_FILE}; mapping = mmap.mmap(fd, 0); os.closerange(3, 100); mapping[:4] = b'edit'"],

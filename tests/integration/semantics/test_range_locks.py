@@ -184,7 +184,6 @@ def test_read_lock_on_a_first_byte_is_refused_only_after_the_calls_of_lmdb(testb
         write_lock.result()
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the refused write lock is recorded for the whole host")
 def test_read_lock_on_a_first_byte_is_granted_after_the_refused_write_lock_of_another_descriptor(testbed):
     (testbed.remote / "shards-lock").touch()
     reader, remote_reader = open_on_each_host(testbed, "shards-lock")
