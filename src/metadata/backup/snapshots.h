@@ -24,8 +24,8 @@ Result<std::vector<PathComponent>> read_directory_path(etcd::KeyValueStore& etcd
 // For a directory on the original path of a snapshot: itself, or the one that edits have put in its place, or 0.
 Result<InodeId> find_present_directory(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context);
 
-// A snapshot follows its directory through renames and edits. Once that is removed, the snapshot is detached, and keeps its
-// original path below the deepest of its original ancestors that still exists.
+// A snapshot follows its directory through renames and edits. Once that is removed, the snapshot is detached, and keeps
+// its original path below the deepest of its original ancestors that still exists.
 struct LocatedSnapshot {
   ImageRoot root;
   std::string path;                    // The snapshot's directory, relative to the base; empty for the base itself.

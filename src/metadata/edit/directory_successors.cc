@@ -52,8 +52,8 @@ std::map<InodeId, InodeId> match_directories(const TreeState& target, const Tree
 Status record_directory_successors(etcd::KeyValueStore& etcd, const TreeState& target, const TreeState& result,
                                    const CallContext& context) {
   // Read first, so that the snapshot of each key is in the list.
-  const std::vector<Succession> successions = TRY(
-      etcd::retry_while_compacted(context, [&] { return list_successions(etcd, std::string(kSuccessors), 0, context); }));
+  const std::vector<Succession> successions = TRY(etcd::retry_while_compacted(
+      context, [&] { return list_successions(etcd, std::string(kSuccessors), 0, context); }));
   std::set<InodeId> original_ids;
   for (const ImageRoot& root : TRY(list_snapshot_roots(etcd, "", context))) {
     for (const PathComponent& component : root.origin.value().path) original_ids.insert(component.id);

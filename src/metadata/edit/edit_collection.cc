@@ -64,7 +64,8 @@ class EditCollector {
 
   Status remove_tree(const EntryName& name, InodeId id) {
     // The marks of a replaced directory refuse the removal of its entries.
-    TRY(etcd_.execute({.on_success = {etcd::make_prefix_delete(format_replacement_marks(id))}}, contexts_.make_context()));
+    TRY(etcd_.execute({.on_success = {etcd::make_prefix_delete(format_replacement_marks(id))}},
+                      contexts_.make_context()));
     TRY(remove_entries(id, ""));
     return directory_tree_.remove_directory(name, contexts_.make_context());
   }

@@ -212,7 +212,7 @@ class Committer {
     conditions.push_back(etcd::require_absent(get_history_key()));
     if (requires_lock()) conditions.push_back(make_lock_condition());
     if (!request_.is_draft) conditions.push_back(etcd::require_no_keys(format_replacement_marks(target_.inode_id)));
-    std::ranges::copy(request_.conditions, std::back_inserter(conditions));
+    if (request_.extension) std::ranges::copy(request_.extension->conditions, std::back_inserter(conditions));
     return conditions;
   }
 
@@ -296,9 +296,8 @@ class Committer {
       return make_error(ErrorCode::kFenced, "a pin of the commit to inode {} is no longer valid", base_.inode_id);
     }
     // Unlike the others, that condition can become true again, for a delayed copy.
-    const bool requires_absent_lock =
-        request_.requires_no_write_lock || !request_.conditions.empty() ||
-        std::ranges::any_of(request_.guard_locks, is_own_file_lock);
+    const bool requires_absent_lock = request_.requires_no_write_lock || request_.extension ||
+                                      std::ranges::any_of(request_.guard_locks, is_own_file_lock);
     if (requires_absent_lock && base_.pending_commit && has_error_code(target, ErrorCode::kStale)) {
       if (auto applied = TRY(pin_.cancel_pending_commit())) return applied;
     }
@@ -311,7 +310,7 @@ class Committer {
     const std::string entry_key = keys::format_entry(request_.fallback_name);
     etcd::Transaction read;
     if (requires_lock()) read.conditions = {make_lock_condition()};
-    std::ranges::copy(request_.conditions, std::back_inserter(read.conditions));
+    if (request_.extension) std::ranges::copy(request_.extension->conditions, std::back_inserter(read.conditions));
     const auto head = read.add_get({keys::format_head(base_.inode_id)});
     const auto marks = read.add_get(etcd::make_prefix_get(format_replacement_marks(base_.inode_id)));
     const auto fallback_entry = read.add_get({entry_key});
@@ -406,7 +405,7 @@ class Committer {
     writes.emplace_back(make_mtime_put(id, request_.mtime, record.entry.time));
     writes.emplace_back(etcd::Put{keys::format_last_commit(pin_id), encode_commit(record)});
     writes.emplace_back(etcd::Put{keys::format_base_pin(pin_id), encode_base_pin({id, record.entry.head})});
-    std::ranges::copy(request_.writes, std::back_inserter(writes));
+    if (request_.extension) std::ranges::copy(request_.extension->on_success, std::back_inserter(writes));
     if (request_.is_unconfirmed) {
       add_unconfirmed_head_writes(id, request_.fallback_name.parent, writes);
     } else {

@@ -156,8 +156,9 @@ Result<InodeId> NamespaceTransaction::require_outside(InodeId directory, InodeId
     if (ancestor_count == kMaxComparedAncestorCount) {
       conditions_.push_back(etcd::require_unchanged_since(keys::kDirectoryMove, revision_));
     }
-    const InodeId parent_id = ancestor_count < kMaxComparedAncestorCount ? TRY(get_inode(id)).parent
-                                                    : TRY(read_inode(etcd_, id, revision_, context_)).inode.parent;
+    const InodeId parent_id = ancestor_count < kMaxComparedAncestorCount
+                                  ? TRY(get_inode(id)).parent
+                                  : TRY(read_inode(etcd_, id, revision_, context_)).inode.parent;
     if (parent_id == kEditRootId) edit_id = id;
     id = parent_id;
   }

@@ -32,7 +32,8 @@ class NamespaceTransaction {
   Result<Inode> get_named_inode(const EntryName& name);
   // Checks that `name` does not exist and that its parent is a directory, which it returns.
   Result<Inode> require_free_name(const EntryName& name);
-  // Checks that `directory` is not `destination` or one of its ancestors. Returns the edit that has `destination`, or 0.
+  // Checks that `directory` is not `destination` or one of its ancestors. Returns the edit that has `destination`, or
+  // 0.
   Result<InodeId> require_outside(InodeId directory, InodeId destination);
 
   Timestamp get_time() const { return time_; }

@@ -112,7 +112,8 @@ class PolicyPropagator {
       } else if (!inode.link_parents.empty() && inode.policy != parent_policy) {
         linked_names.push_back(name);
       }
-      const bool loses_fsync = previous_policy.commit == CommitPolicy::kFsync && inode.policy.commit != CommitPolicy::kFsync;
+      const bool loses_fsync =
+          previous_policy.commit == CommitPolicy::kFsync && inode.policy.commit != CommitPolicy::kFsync;
       if (loses_fsync && S_ISREG(inode.mode) && inode.head.revision.size == 0 && can_store_unconfirmed_head(etcd_)) {
         inode.extended_attributes[kFormerFsyncAttribute] = "";
       }

@@ -9,7 +9,8 @@ namespace sparsefs::metadata {
 
 class NamespaceTransaction;
 
-// An extended attribute of a file that was empty when it lost `commit=fsync`, and so may have an unpublished first save.
+// An extended attribute of a file that was empty when it lost `commit=fsync`, and so may have an unpublished first
+// save.
 inline constexpr const char* kFormerFsyncAttribute = "system.sparsefs.former_fsync";
 
 // Returns the policy that `inode` gets in a directory with `parent_policy`. A file with several links keeps the keys

@@ -84,9 +84,8 @@ struct CommitRequest {
   // With ConflictPolicy::kReplace: the commit fails with kStale unless the head is the base, or has Head::is_rewrite.
   bool replaces_only_rewrite = false;
   bool is_unconfirmed = false;  // The commit stores the key of UnsyncedCause::kUnconfirmedHead.
-  // Further parts of the commit's transaction. It fails with kStale while a condition is false. A draft has none.
-  std::vector<etcd::Compare> conditions;
-  std::vector<etcd::Operation> writes;
+  // If not null, further conditions and writes of the commit, which fails with kStale while one of those is false.
+  std::shared_ptr<const etcd::Transaction> extension;
 };
 
 struct RevisionPinRequest {

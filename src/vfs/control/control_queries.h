@@ -13,7 +13,7 @@ namespace sparsefs::vfs {
 class ControlQueries {
  public:
   ControlQueries(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, FileCommitter& committer,
- FileLocks& file_locks,                 SnapshotView& snapshots, AuthorResolver& authors);
+                 FileLocks& file_locks, SnapshotView& snapshots, AuthorResolver& authors);
 
   // Runs the JSON query `text` on the file or directory of `handle`. Returns {"result": ...}, or {"error": "...",
   // "code": "..."}. A query that changes a policy, a snapshot or a file needs a "write_token" from get_write_tokens().

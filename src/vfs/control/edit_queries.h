@@ -13,7 +13,7 @@ namespace sparsefs::vfs {
 class EditQueries {
  public:
   EditQueries(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, FileCommitter& committer,
- FileLocks& file_locks,              SnapshotView& snapshots, AuthorResolver& authors)
+              FileLocks& file_locks, SnapshotView& snapshots, AuthorResolver& authors)
       : services_{environment, inodes, name_locks, committer, file_locks}, snapshots_(snapshots), authors_(authors) {}
 
   // `kind` and `inode` are those of the queried handle.

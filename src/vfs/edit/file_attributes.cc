@@ -27,11 +27,10 @@ std::string hash_user_attributes(const Inode& inode) {
 }
 
 Result<FirstAttributes> decode_first_attributes(const Inode& copy) {
-  return etcd::decode_json(
-      copy.extended_attributes.at(metadata::kWorkingCopyAttribute), metadata::kWorkingCopyAttribute,
-      [](const etcd::Json& json) {
-        return FirstAttributes{{json.at("mode"), json.at("uid"), json.at("gid")}, json.at("hash")};
-      });
+  return etcd::decode_json(copy.extended_attributes.at(metadata::kWorkingCopyAttribute),
+                           metadata::kWorkingCopyAttribute, [](const etcd::Json& json) {
+                             return FirstAttributes{{json.at("mode"), json.at("uid"), json.at("gid")}, json.at("hash")};
+                           });
 }
 
 metadata::AttributeChange compute_permission_change(const metadata::Permissions& first, const Inode& copy) {
@@ -62,14 +61,16 @@ Result<bool> apply_attribute_changes(const EditCall& call, std::span<const metad
     if (!metadata::is_working_copy(copy)) continue;
     const FirstAttributes first = TRY(decode_first_attributes(copy));
     const metadata::AttributeChange change = compute_permission_change(first.permissions, copy);
-    if ((change.permissions || change.uid || change.gid) && !call.checker.has_owner_rights(original.get_permissions())) {
+    if ((change.permissions || change.uid || change.gid) &&
+        !call.checker.has_owner_rights(original.get_permissions())) {
       return make_error(ErrorCode::kPermissionDenied,
                         "the edit has changed the mode or the group of its working copy, and uid {} does not own {}",
                         call.caller.uid, metadata::quote_name(call.edit.target.name));
     }
     TRY(metadata::apply_attribute_change(target, change));
     if (hash_user_attributes(copy) == first.user_attribute_hash) continue;
-    if (!std::exchange(has_replaced_user_attributes, true)) std::erase_if(target.extended_attributes, is_user_attribute);
+    if (!std::exchange(has_replaced_user_attributes, true))
+      std::erase_if(target.extended_attributes, is_user_attribute);
     for (const auto& [name, value] : copy.extended_attributes | std::views::filter(is_user_attribute)) {
       TRY(metadata::apply_extended_attribute_change(target.extended_attributes, {name, value}));
     }

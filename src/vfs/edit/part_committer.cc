@@ -48,8 +48,10 @@ class PartCommitter {
         .guarded_name = name_};
     TRY(merge_parts(origin, is_base, request));
     if (is_target) {
-      TRY(add_attribute_changes(request));
-      locks.add_conditions(head_.inode.head, request);
+      etcd::Transaction extension{{locks.make_condition()}};
+      TRY(add_attribute_changes(extension));
+      request.extension = std::make_shared<etcd::Transaction>(std::move(extension));
+      request.guard_locks = locks.list_guard_locks(head_.inode.head);
     }
     const Result<metadata::CommitResult> result = send_commit(request);
     if (has_error_code(result, ErrorCode::kConflict) && is_target) TRY(locks.check_no_other_holder());
@@ -64,15 +66,15 @@ class PartCommitter {
                       edit_.part_count == 0 ? "it was cloned" : "the edit began");
   }
 
-  Status add_attribute_changes(metadata::CommitRequest& request) {
+  Status add_attribute_changes(etcd::Transaction& transaction) {
     const auto copies = std::span(sources_).first(edit_.part_count == 0 ? 0 : sources_.size());
     if (Inode inode = head_.inode; !TRY(apply_attribute_changes(call_, copies, inode))) return {};
     // The pin does not say when the attributes were stored.
     metadata::StoredInode stored = TRY(metadata::read_inode(call_.etcd, head_.inode.id, 0, call_.make_context()));
     TRY(apply_attribute_changes(call_, copies, stored.inode));
     const etcd::Put put = metadata::make_attributes_put(stored.inode);
-    request.conditions.push_back(etcd::require_mod_revision(put.key, stored.attributes_revision));
-    request.writes.emplace_back(put);
+    transaction.conditions.push_back(etcd::require_mod_revision(put.key, stored.attributes_revision));
+    transaction.on_success.emplace_back(put);
     head_.inode = std::move(stored.inode);
     return {};
   }

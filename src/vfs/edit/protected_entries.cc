@@ -16,14 +16,16 @@ bool may_write(const EditCall& call, const Inode& inode, uint32_t access_bits) {
 
 // Returns what the caller cannot change of a protected entry, or nothing for any other. Compaction can change the
 // revision of one clone alone, so the size and the mtime stand for the contents.
-std::optional<std::string> describe_protected_entry(const EditCall& call, const metadata::RemovalCheck& check_sticky_bit,
+std::optional<std::string> describe_protected_entry(const EditCall& call,
+                                                    const metadata::RemovalCheck& check_sticky_bit,
                                                     const TreeState& tree, const TreeEntry& entry) {
   const Inode& directory = tree.entries[entry.parent_index].inode;
   const Inode& inode = entry.inode;
   if (may_write(call, directory, S_IWOTH | S_IXOTH) && check_sticky_bit(directory, {directory.id, entry.name}, inode)) {
     return std::nullopt;
   }
-  std::string text = std::format("{} {} {} {} {}/", directory.uid, directory.mode, inode.uid, inode.mode & S_IFMT, entry.name);
+  std::string text =
+      std::format("{} {} {} {} {}/", directory.uid, directory.mode, inode.uid, inode.mode & S_IFMT, entry.name);
   if (S_ISREG(inode.mode) && !may_write(call, inode, S_IWOTH)) {
     text += std::format("{} {}", inode.head.revision.size, inode.mtime.time_since_epoch().count());
   }
@@ -37,7 +39,8 @@ Status check_protected_entries(const EditCall& call, const TreeState& target, co
   if (!check_sticky_bit) return {};
   std::multiset<std::string> kept_entries;
   for (const TreeEntry& entry : result.entries | std::views::drop(1)) {
-    if (auto text = describe_protected_entry(call, check_sticky_bit, result, entry)) kept_entries.insert(*std::move(text));
+    if (auto text = describe_protected_entry(call, check_sticky_bit, result, entry))
+      kept_entries.insert(*std::move(text));
   }
   for (size_t index = 1; index < target.entries.size(); ++index) {
     const auto text = describe_protected_entry(call, check_sticky_bit, target, target.entries[index]);

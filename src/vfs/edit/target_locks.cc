@@ -14,7 +14,9 @@ constexpr Duration kReleaseTimeout{2000};
 }  // namespace
 
 TargetLocks::TargetLocks(const EditCall& call, InodeId id)
-    : call_(call), id_(id), held_locks_(call.mount.file_locks.get_guard_locks().list_held_locks(call.caller.thread_id)) {}
+    : call_(call),
+      id_(id),
+      held_locks_(call.mount.file_locks.get_guard_locks().list_held_locks(call.caller.thread_id)) {}
 
 etcd::Compare TargetLocks::make_condition() const {
   const std::string prefix = metadata::format_kind_prefix(id_, metadata::LockKind::kExclusive);
@@ -41,10 +43,10 @@ Status TargetLocks::wait_for_other_holders() const {
   }
 }
 
-void TargetLocks::add_conditions(const metadata::Head& head, metadata::CommitRequest& request) const {
-  request.conditions.push_back(make_condition());
-  request.guard_locks = metadata::select_guard_locks(held_locks_, id_);
-  for (metadata::GuardLock& lock : request.guard_locks) lock.read_sequence = head.get_order();
+std::vector<metadata::GuardLock> TargetLocks::list_guard_locks(const metadata::Head& head) const {
+  std::vector<metadata::GuardLock> locks = metadata::select_guard_locks(held_locks_, id_);
+  for (metadata::GuardLock& lock : locks) lock.read_sequence = head.get_order();
+  return locks;
 }
 
 void TargetLocks::update_locked_file() const {

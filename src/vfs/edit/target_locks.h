@@ -14,14 +14,14 @@ class TargetLocks {
   Status check_no_other_holder() const;
   // The same after a wait, because the release of a lock can follow the return of its close.
   Status wait_for_other_holders() const;
-  // Makes that check part of a commit over `head`, which also records the caller's lock files.
-  void add_conditions(const metadata::Head& head, metadata::CommitRequest& request) const;
+  // That check, for the commit.
+  etcd::Compare make_condition() const;
+  // The caller's locks on other files, for its commit over `head`.
+  std::vector<metadata::GuardLock> list_guard_locks(const metadata::Head& head) const;
   // After that commit. A file that the caller has locked follows it, or else can commit no more.
   void update_locked_file() const;
 
  private:
-  etcd::Compare make_condition() const;
-
   const EditCall& call_;
   const InodeId id_;
   const std::vector<metadata::GuardLock> held_locks_;

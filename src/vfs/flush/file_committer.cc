@@ -137,7 +137,7 @@ void FileCommitter::add_handle(const FileHandlePointer& handle) {
   if (node->get_commit_policy() == metadata::CommitPolicy::kAlways &&
       !metadata::is_working_copy(shared_.inodes.get_inode(*node))) {
     periodic_commits_.add_file(handle->get_flush_controller().shared_from_this(),
- (handle->get_open_flags() & O_EXCL) != 0);
+                               (handle->get_open_flags() & O_EXCL) != 0);
   }
 }
 

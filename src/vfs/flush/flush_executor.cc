@@ -4,10 +4,10 @@
 
 #include <ranges>
 
-#include "vfs/flush/flush_rules.h"
 #include "metadata/edit/edit_names.h"
 #include "metadata/edit/lost_writes.h"
 #include "net/retry.h"
+#include "vfs/flush/flush_rules.h"
 #include "vfs/flush/policy_rules.h"
 #include "vfs/io_error.h"
 

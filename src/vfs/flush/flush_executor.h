@@ -27,8 +27,9 @@ struct FlushEnvironment {
   std::atomic<size_t> revoked_handle_count = 0;  // Of those that are not released.
   // Set before any file is stopped. A file that is opened later is stopped from the start.
   std::atomic<bool> is_stopped = false;
-  // Precedes a change of a clean file, or through a handle that is not active. Set before the first request.
-  std::function<void(const FileHandle&)> on_first_change = [](const FileHandle&) {};
+  // Precedes a change of a clean file, or through a handle that is not active. Set, if at all, before the first
+  // request.
+  std::function<void(const FileHandle&)> on_first_change;
 };
 
 // One flush, from events::FlushRequested to its end.

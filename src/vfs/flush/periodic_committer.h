@@ -14,9 +14,10 @@ class PeriodicCommitter {
   explicit PeriodicCommitter(const Options& options)
       : interval_(options.periodic_commit_interval), pool_("periodic-commit", options.periodic_commit_thread_count) {}
 
-  // With `is_exclusive_creation`, the first bytes of a small file are committed within a sixth of that interval, because
-  // a waiter on another host removes a lock file that stays empty for 2 s.
-  void add_file(const std::shared_ptr<FlushController>& controller, bool is_exclusive_creation = false) EXCLUDES(mutex_);
+  // With `is_exclusive_creation`, the first bytes of a small file are committed within a sixth of that interval,
+  // because a waiter on another host removes a lock file that stays empty for 2 s.
+  void add_file(const std::shared_ptr<FlushController>& controller, bool is_exclusive_creation = false)
+      EXCLUDES(mutex_);
   bool has_file(const std::shared_ptr<FlushController>& controller) EXCLUDES(mutex_);
   // No commit is started during a pause.
   void set_paused(bool is_paused) EXCLUDES(mutex_);
@@ -31,7 +32,7 @@ class PeriodicCommitter {
   Mutex mutex_;  // Held with no other lock but those of the pool and the timer.
   bool is_paused_ GUARDED_BY(mutex_) = false;
   ControllerSet files_ GUARDED_BY(mutex_);
-  ControllerSet created_files_ GUARDED_BY(mutex_);  // Those of `files_` that can get an early commit.
+  ControllerSet created_files_ GUARDED_BY(mutex_);    // Those of `files_` that can get an early commit.
   ControllerSet submitted_files_ GUARDED_BY(mutex_);  // Each has one task in the pool.
   ThreadPool pool_;
   ReservedThread timer_thread_;

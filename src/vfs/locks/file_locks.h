@@ -26,8 +26,8 @@ class FileLocks {
   Status close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status, Status close_status);
   // RELEASE: releases the locks that were taken through `handle`, and calls FileCommitter::release_handle().
   void release_handle(FileHandle& handle) { releaser_.release_handle(handle); }
-  // After a commit of a lock's holder that `node` has not made. Moves it to the head as a lock call does, or else refuses
-  // its commits, which would revert that one.
+  // After a commit of a lock's holder that `node` has not made. Moves it to the head as a lock call does, or else
+  // refuses its commits, which would revert that one.
   void move_locked_file(KernelInode& node, const Caller& caller);
   // Whether no call is running, and no release is left to the background.
   bool is_idle() { return table_.is_idle(); }

@@ -14,7 +14,15 @@ import pytest
 
 import sparsefs
 from harness.cluster import wait_until
-from support.edits import PYTHON_ENVIRONMENT, PausedEdit, list_written_keys, patch_bytes, read_tree, write_at, write_tree
+from support.edits import (
+    PYTHON_ENVIRONMENT,
+    PausedEdit,
+    list_written_keys,
+    patch_bytes,
+    read_tree,
+    write_at,
+    write_tree,
+)
 from support.file_model import MIB, TIMEOUT_SECONDS, expect_errno, get_errno
 from support.interceptors import GRPC_PERMISSION_DENIED, refuse_commit, use_intercepted_mount
 from support.live_mounts import SHORT_TIMEOUT_CONFIG

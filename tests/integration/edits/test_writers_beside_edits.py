@@ -50,7 +50,9 @@ def test_replaced_tree_refuses_changes_but_a_file_with_another_link_does_not(tes
     with sparsefs.edit(testbed.local / "tree"):
         pass
     previous = testbed.remote / "tree/.sparsefs/previous"
-    assert {name: get_errno(change, previous) for name, change in CHANGES.items()} == dict.fromkeys(CHANGES, errno.ESTALE)
+    assert {name: get_errno(change, previous) for name, change in CHANGES.items()} == dict.fromkeys(
+        CHANGES, errno.ESTALE
+    )
     write_at(testbed.remote / "link", 0, b"new")
     testbed.assert_head(b"new", "link")
 
