@@ -62,6 +62,7 @@ An exception that closes half a first save publishes it, as on a local disk. In 
 ## What remains
 
 - `stat` gives an unpublished file the size 0, so `tar` and `rsync`, which read no byte of it, copy an empty file.
+- An edit in place without `fsync` makes an unconfirmed file [unreadable](bugs/first-save-reads-as-empty-or-zeros.md).
 - A crash between `close` and RELEASE leaves a draft, and a file that gives `EIO` until `restore`.
 - If an idle child still holds a repeated first save, a link or the rename of its directory discards it with `EIO`. Only the draft of an empty file is published then.
 - Below format version 5 nothing is published by a close. Its draft is stored, and reads give `EIO`.

@@ -35,10 +35,8 @@ collector deletes that file on condition that it has no pin, and each update of 
 The old tree also gives a reader that holds the directory one consistent step. Snapshots follow their directory's inode, so
 they would have moved into the hidden tree; a hidden directory now counts as removed, which leaves them at the path.
 
-The exchange compares the keys of the first 72 inodes, and a hash of the whole tree that was read just before. A commit to a
-later inode between those two goes to the old tree, like that of any writer which has the file open across the exchange.
-Conditions on ranges of `change/` keys would fail at every commit in the cluster, and maintenance deletes those keys. A
-freeze by commit waiters would need a change to every commit, because their eviction leaves no trace. Neither was built.
+The exchange at first compared the keys of 72 inodes. It now [marks every inode](bugs/directory-edit-strands-open-writer.md), and
+[snapshots pass to the new directories](bugs/directory-edit-detaches-snapshots.md).
 
 ## Lost writes
 
@@ -47,8 +45,9 @@ So the publication flushes its own host and reads its table of discards, waits f
 their keys and drafts. A pin does not say whether it is a writer's, so a reader on another host fails the edit too, unless that
 host has sent `sync`.
 
-One case remains: a process on another host ignores a failed `close`, and that host reaches etcd too late to store a key
-or a draft, but before the publication. `edit_distributed` covers it, because each rank asks its own mount.
+That missed a failed `close` on another host if a later commit deleted its key and no draft was stored, and a host that was fenced, which deletes its pins.
+Both now set a hidden attribute of the file, which no commit removes, before the pin goes. The cost: the fencing of a host that only reads the copy fails the edit too.
+A file that was moved into the edit has only the earlier checks.
 
 ## Merging
 
@@ -74,9 +73,13 @@ at a load average of 171 against 147. A second `save_pretrained` of a sharded 66
 
 All 19 programs of `test_edit_programs.py` leave the old contents when they are interrupted, and the new ones when they finish.
 
-## Found by a later test, and open
+## Locks
 
-A language model that had not written the code saw these, and none has a test yet.
+`edit` ignored locks, so a holder that wrote on the old base reverted it. Refusing that holder's commit would fail a correct program, and waiting for
+the lock would only end in a moved head. So the commit of an edit is conditional on there being no write lock but its caller's. In that case the host's locked
+file moves to the new head as at a lock call. If the holder has already read it, its later commit gives `ESTALE`.
 
-- `edit` ignores locks. A holder of `flock` on another host writes on the old base, and its commit reverts the edit under `conflict=replace`.
-- `policy set` on an existing directory of a working copy, and `chmod` of a file's working copy, are dropped with no error.
+## Attributes of a working copy
+
+A `chmod` of a file's copy was dropped. Publishing the copy's mode would give a file the 0600 of each temporary file, as after `safetensors.save_file`, and would undo a concurrent `chmod` of the original.
+So a cloned copy records its first attributes, and the commit's transaction applies what has changed since. `policy set` in a copy changes only the policy that is published, since `commit=always` must stay in effect.

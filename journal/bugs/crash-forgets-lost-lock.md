@@ -40,9 +40,8 @@ thread. So each new grant now ends the lost ones, also for open files with chang
 | Any request for the lock, even a refused one, cleared the guard of the open locked file | Only the former holder's request does, or one for an empty file (`test_failed_lock_request_leaves_the_lost_lock_on_an_open_file`) |
 | It renamed over the locked file in another thread | A lost grant guards the locked file for every thread, as it already did for commits (`test_former_holder_cannot_rename_in_another_thread`) |
 
-**Open.** The former holder has the file open and has closed a duplicate, and another local process opens the file for writing. That drops the guard, because the writers of a host share one commit, and
-the first version refused the later ones (`test_idle_open_leaves_the_lost_lock_on_an_open_file`). The requests do differ: a fix would keep the guard, and apply it to a commit only if a handle that was opened under it has an uncommitted
-change. It was not built.
+**A fourth.** The former holder had the file open and had closed a duplicate, and another local process opened the file for writing. That dropped the guard, because the writers of a host share one commit.
+The holder's next write now restores it (`test_idle_open_leaves_the_lost_lock_on_an_open_file`). Only a mount that starts with lost grants pays for that check. A store to a mapping does not restore the guard.
 
 **Limit: equal requests.** The former holder writes, locks again, and calls `fsync`. If the bytes derive from what it has read under the lost lock, that must fail. If they derive from nothing, and the job locks
 only to publish them, it must succeed. The mount chooses the second when another thread takes the lock (`test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_former_holder`). Lock again before writing.

@@ -1,4 +1,4 @@
-# A writer that is open during the edit of its directory commits to the replaced tree (open)
+# A writer that is open during the edit of its directory commits to the replaced tree
 
 **Found by** reasoning about the design, and reproduced by a language model that tested edits without having written them.
 
@@ -7,8 +7,20 @@ The path lacks those writes. They are in `.sparsefs/previous` until the next edi
 
 **Cause.** The edit exchanges the tree for one with new inodes, and compares only committed state. A commit is not conditional on the ancestors of its file.
 
-**Possible fix, not built.** Mark the files of the replaced tree, so that their commits give `ESTALE`.
+In a tree of over 72 entries, a commit between the last comparison and the exchange was lost in the same way.
 
-**Remedy.** Keep logs outside the edited directory, and let every other writer use `edit`.
+| Option | Result |
+|---|---|
+| Each commit reads the ancestors of its file | Not built. It costs every commit, and leaves the race |
+| Mark the files after the exchange | Leaves the race. Used only with `--replace`, which may drop those commits |
+| A hidden attribute on each inode | Not built. A commit that compares the attributes [can starve](attribute-changes-starve-commit.md) |
+| **A key for each inode before the exchange, whose absence each update requires** | Chosen |
 
-**Test.** `test_fsync_of_a_file_that_was_open_during_the_edit_reaches_its_path_or_fails` (xfail).
+An update that meets a mark reads the entry of the edit's result. If the exchange has happened, it gives `ESTALE`. Otherwise it deletes the mark and rewrites that entry in one
+transaction, which fails the exchange. So a dead publisher blocks nobody, and its marks need no timeout. A file with a link outside the tree stays writable.
+
+**Cost.** One condition for each commit and each changed directory. A publication reads its trees twice more, and writes one transaction for each 120 inodes.
+
+**What remains.** If the mount dies between the exchange and the marks of an edit with `--replace`, the edit reports an unknown outcome, and the replaced tree stays writable.
+
+**Tests.** `test_writers_beside_edits.py`.

@@ -1,4 +1,4 @@
-# The collection of an edit removes files that its user could not remove (open)
+# The collection of an edit removes files that its user could not remove
 
 **Found by** a language model that tested edits without having written them.
 
@@ -7,9 +7,7 @@ into an edit that then fails, or replaces its working copy with an empty directo
 
 **Cause.** A rename needs no permission below the directory, and the collector removes everything in an ended edit without a check.
 
-**Possible fix, not built.** Give `EXDEV` for a rename or a link into or out of an edit, and require that the result of a directory edit keeps each entry that
-the user cannot remove. The first would also keep a file that is linked out of a working copy from keeping `conflict=refuse`.
+**Fix.** The rename of a directory into an edit gives `EXDEV`, so `mv` copies it. A file needs no such rule: whoever can move it can remove it. And the result of a directory's edit must have each entry that
+the user may not remove. Entries are matched by their name, their owner and that of their directory, and not by path, because the user may rename a protected directory.
 
-**Remedy.** Set the sticky bit on a shared parent, or take a snapshot.
-
-**Test.** `test_collection_of_an_edit_removes_no_file_that_its_user_could_not_remove` (xfail).
+**Test.** `test_edit_removes_no_file_that_its_user_could_not_remove`.

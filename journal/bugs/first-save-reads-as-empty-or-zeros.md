@@ -1,21 +1,37 @@
-# With `commit=fsync`, a new file can be copied as empty, or read as zeros (open)
+# With `commit=fsync`, a new file could be copied as empty, or read as zeros
 
-These were reproduced by a language model that tested [first saves](../first-saves.md) without having written them.
+These were reproduced by a language model that tested [first saves](../first-saves.md) without having written them. The tests are in `test_first_saves.py`.
 
-**`tar` and `rsync` copy an unpublished first save as an empty file,** because `stat` gives the size 0 and they read no byte. Neither option was built:
+## Fixed
 
-| Option | Objection |
+**A new file that was sized, closed, and then filled without `fsync` read as zeros.** `truncate -s N` is a first save, which its close publishes. The
+fill is an edit in place, and so a draft. Release 0.4.0 left the file empty, which a loader notices. Likewise, an HDF5 file that was created and then opened with `"a"` kept its first state.
+
+| Option | Result |
 |---|---|
-| `stat` gives another size | The kernel takes that size for `O_APPEND`, `lseek` and mappings, while an open for writing must find the file empty. Each lookup would have to agree with the keys |
-| `stat` gives `EIO` | The kernel needs the same attributes to check permissions, so the `open`, `sync` and `rm` that repair the file would fail too |
+| Each close publishes until the file is confirmed | Not built. `cp` and then an edit that raises an exception would tear the checkpoint, which is what the policy is for |
+| A close publishes if it has replaced only holes and zeros | Not built. It needs the old bytes, and misses HDF5, which rewrites its header |
+| **A close publishes if the head has no data at all** | Built. It covers `truncate` and `fallocate`, and has no byte to lose |
+| **After any other closed edit of an unconfirmed head, an open for reading gives `EIO`** | Built. The mount cannot know whether that head is a checkpoint or a layout |
 
-**Fixed: `shutil.copy` copied it as empty, and `shutil.move` to another filesystem then removed it with its draft.** The kernel answers `sendfile` from the
+The open fails and not the read, because a clone, a mapping and `SEEK_DATA` send no read. `sync` falls back to a write-only open by itself, and the command opens with `O_RDWR | O_NONBLOCK`.
+The cost is a false error after `cp` and an interrupted edit, until `sync FILE`. No job of 0.4.0 gets it, since that `cp` left an empty file. A killed edit leaves the head readable.
+
+**`shutil.copy` copied an unpublished file as empty, and `shutil.move` then removed it with its draft.** The kernel answers `sendfile` from the
 size, with no READ. Now the close of a read-only handle that has neither read nor locked the file gives `EIO`.
 
-**It reads as empty once its directory loses the policy.** Only with `commit=fsync` does the open of an empty file read its keys.
+**It read as empty once its directory lost the policy.** A file that is empty then gets a hidden attribute, so that only its opens pay for the read of the keys.
 
-**A new file that is sized, closed, and then filled without `fsync` reads as zeros.** `truncate -s N` is a first save, which its close publishes. The
-fill is an edit in place, and so a draft. Every call succeeds. Release 0.4.0 left the file empty, which a loader notices. Now it has the right size and
-wrong bytes. Likewise, an HDF5 file that is created and then opened with `"a"` keeps its first state. A rename gives `EIO` once. Remedy: `fsync`, or `sparsefs edit`.
+## Limits: equal requests
 
-**Tests.** `test_move_by_sendfile_keeps_an_unpublished_file_and_a_lock_needs_no_contents`, and the xfail tests of `test_first_saves.py`.
+**`tar` and `rsync` copy an unpublished first save as an empty file,** as in 0.4.0, because `stat` gives the size 0 and they read no byte. A restarted job sends the same `stat`, and
+both of these work on 0.4.0 (`test_restarted_job_that_calls_stat_repeats_a_killed_save`). So neither option was built.
+
+| `stat` gives | Counterexample |
+|---|---|
+| Another size | `[ -s model ] \|\| save` skips the save that a kill has interrupted |
+| `EIO` | `cp source model` stops at its `stat` of the target |
+
+**An exception publishes half of a first save.** `with open(path, "wb")` sends CREATE, WRITE, FLUSH and RELEASE from a living process, whether its block ends or raises.
+Hugging Face's `Trainer` needs that publication, and goes on running, so no exit status could decide it. In 0.4.0 both files read as empty with no error
+(`test_exception_does_not_publish_half_of_a_first_save`, an expected failure). Remedy: `sparsefs edit`.

@@ -27,3 +27,6 @@ Two simpler rules were also built: one omitted writes from an unlock, and one pu
 **Test.** `test_idle_holder_does_not_publish_the_stores_of_a_living_mapper`, whose `memmap` cases are expected failures.
 
 **Check of the proof.** A language model that had not written it rejected it, so this stays an open fault: the working programs that it cites change the file under the lock, and an idle lock does not. Untried: an unlock that commits nothing if no change arrived under the lock. The pair with stores before the lock is equal, but has no test.
+
+**That pair now has tests,** so this is a limit. In `test_unlock_publishes_the_finished_stores_of_a_living_worker` and `test_unlock_publishes_the_finished_writes_of_a_worker_that_closed_a_duplicate`, no change arrives
+under the lock, and the unlock must commit. Their calls are those of the expected failures, with other bytes. The untried rule was therefore not built: it would drop those commits with no error.

@@ -25,8 +25,8 @@ draft too, as it does without the lock.
 
 Writeback carries the whole page and names no process. Run the job under `sparsefs edit`.
 
-**Open.** Any other writable handle disables the protection too, even an idle `O_WRONLY` one, as a model that checked these pairs showed. No pair covers that, because the search for mappers finds none
-(`test_killed_mapped_edit_keeps_a_synced_head_beside_an_opener_without_a_mapping`, an expected failure).
+**Idle handles.** Any other writable handle disabled the protection too, as a model that checked these pairs showed. One that has no change and cannot have stored no longer does, by the test
+that already kept its close from committing another's stores (`test_killed_mapped_edit_keeps_a_synced_head_beside_an_opener_without_a_mapping`).
 
 **Cost.** A database that locks records and repairs a killed writer's unsynced changes itself now finds its last commit. Its surviving processes get `EIO`
 until they reopen the file. `commit=always` restores the old rule.

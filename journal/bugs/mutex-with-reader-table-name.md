@@ -15,8 +15,7 @@ transaction ID.
 
 **Second fix.** From format 5, a lock stays within its host only under [the policy `locks=lmdb`](../lmdb-policy.md).
 
-**Open, and new with that policy.** After a nonblocking write lock on the first byte of `lock.mdb` or `*-lock` has met another host's lock, a blocking read lock on it gives `EOPNOTSUPP`, also in
-another process. That lasts until the host gets the write lock or closes the file. To record the refusal in the handle would spare other descriptors, and was not built
-(`test_read_lock_on_a_first_byte_is_granted_after_the_refused_write_lock_of_another_descriptor`, an expected failure).
+**Open, and new with that policy.** After a nonblocking write lock on the first byte of `lock.mdb` or `*-lock` has met another host's lock, a blocking read lock on it gives `EOPNOTSUPP`. Those are LMDB's calls.
+The first request of a descriptor is spared (`test_read_lock_on_a_first_byte_is_granted_after_the_refused_write_lock_of_another_descriptor`).
 
 **Test.** `test_mutex_with_the_name_of_a_reader_table_excludes_across_hosts`.

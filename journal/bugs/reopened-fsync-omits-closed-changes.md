@@ -46,6 +46,8 @@ under `sparsefs edit`.
 
 `test_fsync_of_a_reopened_file_reports_the_changes_that_were_closed`, `test_fsync_of_a_command_reports_the_edit_of_its_running_shell`, and
 `test_fsync_of_a_second_command_includes_the_edit_of_the_first_or_fails`, which is expected to fail before Linux 6.15.
-`test_fsync_after_a_restart_of_the_mount_includes_the_edit_of_an_earlier_command_or_fails` is an expected failure on every kernel.
+So is `test_fsync_after_a_restart_of_the_mount_includes_the_edit_of_an_earlier_command_or_fails`.
 
 **Check of the proof.** A language model that had not written it rejected it, so this stays an open fault: it holds before Linux 6.15 and for hidden processes, but at a handover or restart the mount had the exit status. Untried: carrying it.
+
+**Carried since.** A stop and a handover store the result of each closer that has ended. A crash still loses it, as does a restart while the closer runs.

@@ -21,3 +21,6 @@ outage delay them without bound, while etcd shows the name. And to publish them 
 **Test.** `test_other_host_reads_the_owner_of_an_open_marker`, an expected failure.
 
 **Check of the proof.** A language model that had not written it rejected it, so this stays an open fault: it holds for the default policy, but `commit=always` may publish early. Untried: a first periodic commit within 1 s.
+
+**Fix for `commit=always`.** A file that was created with `O_EXCL`, has at most one page and no committed byte, is committed within 0.5 s. Larger saves get no further revision
+(`test_other_host_reads_the_owner_of_an_open_marker_with_commit_always`). What remains is the limit above: the default policy, and a commit that takes over 1.5 s.

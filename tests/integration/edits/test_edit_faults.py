@@ -1,5 +1,6 @@
 """Edits beside kills, crashes, outages, lost replies, collection and compaction."""
 
+import base64
 import contextlib
 import errno
 import json

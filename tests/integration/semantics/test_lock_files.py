@@ -6,6 +6,7 @@ import os
 
 import pytest
 
+from harness.cluster import wait_until
 from support.file_model import expect_errno
 
 LOCK_FILE_FLAGS = os.O_RDWR | os.O_CREAT | os.O_TRUNC
