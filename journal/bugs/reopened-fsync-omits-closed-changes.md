@@ -46,7 +46,7 @@ under `sparsefs edit`.
 
 `test_fsync_of_a_reopened_file_reports_the_changes_that_were_closed`, `test_fsync_of_a_command_reports_the_edit_of_its_running_shell`, and
 `test_fsync_of_a_second_command_includes_the_edit_of_the_first_or_fails`, which is expected to fail before Linux 6.15.
-So is `test_fsync_after_a_restart_of_the_mount_includes_the_edit_of_an_earlier_command_or_fails`.
+`test_fsync_after_a_restart_of_the_mount_includes_the_edit_of_an_earlier_command_or_fails` covers a restart.
 
 **Check of the proof.** A language model that had not written it rejected it, so this stays an open fault: it holds before Linux 6.15 and for hidden processes, but at a handover or restart the mount had the exit status. Untried: carrying it.
 

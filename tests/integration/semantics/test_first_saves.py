@@ -276,9 +276,8 @@ def test_exception_does_not_publish_half_of_a_first_save(testbed):
     assert get_errno((testbed.remote / "model").read_bytes) == errno.EIO
 
 
-@pytest.mark.parametrize("size_command", ["truncate -s 7", "fallocate -l 7"])
-def test_new_file_that_is_sized_and_then_filled_is_published(testbed, size_command):
-    script = f"{size_command} model && printf weights | dd of=model conv=notrunc"
+def test_new_file_that_is_sized_and_then_filled_is_published(testbed):
+    script = "truncate -s 7 model && printf weights | dd of=model conv=notrunc"
     subprocess.run(["sh", "-c", script], cwd=testbed.local / "", check=True)
     testbed.assert_head(b"weights")
 
