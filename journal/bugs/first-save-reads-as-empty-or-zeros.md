@@ -12,9 +12,9 @@ fill is an edit in place, and so a draft. Release 0.4.0 left the file empty, whi
 | Each close publishes until the file is confirmed | Not built. `cp` and then an edit that raises an exception would tear the checkpoint, which is what the policy is for |
 | A close publishes if it has replaced only holes and zeros | Not built. It needs the old bytes, and misses HDF5, which rewrites its header |
 | **A close publishes if the head has no data at all** | Built. It has no byte to lose. `fallocate(1)` calls `fsync`, so its file is confirmed and a fill is a draft, as in 0.4.0 |
-| **After any other closed edit of an unconfirmed head, an open for reading gives `EIO`** | Built. The mount cannot know whether that head is a checkpoint or a layout |
+| **After any other closed edit of an unconfirmed head, a read through a new handle gives `EIO`** | Built. The mount cannot know whether that head is a checkpoint or a layout |
 
-The open fails and not the read, because a clone, a mapping and `SEEK_DATA` send no read. `sync` falls back to a write-only open by itself, and the command opens with `O_RDWR | O_NONBLOCK`.
+The first version failed the open. `test_concurrent_edits_get_no_error` showed that this hits files that are opened `O_RDWR` and only written, as lock files are.
 The cost is a false error after `cp` and an interrupted edit, until `sync FILE`. No job of 0.4.0 gets it, since that `cp` left an empty file. A killed edit leaves the head readable.
 
 **`shutil.copy` copied an unpublished file as empty, and `shutil.move` then removed it with its draft.** The kernel answers `sendfile` from the

@@ -36,12 +36,8 @@ Result<std::string> exchange_messages(const File& file, const std::filesystem::p
 }  // namespace
 
 Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request, int access_mode) {
-  Result<File> file = File::open(path, access_mode | O_NONBLOCK);
-  // See vfs::EmptyFileGuard::check_edited_first_save().
-  if (has_error_code(file, ErrorCode::kIo)) {
-    if (Result<File> writable = File::open(path, O_RDWR | O_NONBLOCK)) file = std::move(writable);
-  }
-  return query_open_file(TRY(std::move(file)), path, request);
+  const File file = TRY(File::open(path, access_mode | O_NONBLOCK));
+  return query_open_file(file, path, request);
 }
 
 Result<nlohmann::json> query_open_file(const File& file, const std::filesystem::path& path,

@@ -21,6 +21,7 @@ Result<uint64_t> RangeCloner::clone_range(FileHandle& source, ByteRange source_r
   if (target.get_mode() != HandleMode::kDirect) {
     return make_error(ErrorCode::kUnsupported, "no FSYNC would follow a clone");
   }
+  if (source.may_lack_edit()) return make_error(ErrorCode::kUnsupported, "only a read checks the source's first save");
   TRY(source.check_usable());
   source.mark_accessed();
   target.mark_accessed();

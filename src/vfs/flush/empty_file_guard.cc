@@ -23,28 +23,32 @@ Result<bool> EmptyFileGuard::needs_direct_reads(KernelInode& node, const Caller&
   return TRY(find_unpublished_mount(node, /*is_for_writer=*/false, caller)).has_value();
 }
 
-Status EmptyFileGuard::check_edited_first_save(KernelInode& node, int open_flags, const Caller& caller) {
-  const int access_mode = open_flags & O_ACCMODE;
-  const bool may_repair =
-      access_mode == O_WRONLY || (access_mode == O_RDWR && (open_flags & (O_TRUNC | O_NONBLOCK)) != 0);
+Result<bool> EmptyFileGuard::lacks_closed_edit(KernelInode& node, const Caller& caller) {
   const InodeState state = inodes_.get_state(node);
-  if (may_repair || node.is_virtual() || state.inode.head.revision.size == 0 || !may_have_first_save(state.inode) ||
-      state.open.file->get_state().is_dirty) {
-    return {};
+  if (node.is_virtual() || !state.open.file || state.inode.head.revision.size == 0 ||
+      !may_have_first_save(state.inode) || state.open.file->get_state().is_dirty) {
+    return false;
   }
   const auto writes = TRY(convert_io_result(
       metadata::list_unsynced_writes(environment_.services.directory_tree.get_etcd(), {state.inode.id},
                                      environment_.contexts.make_caller_context(caller.stop_token))));
-  for (const metadata::UnsyncedWrite& write : writes) {
-    if (!is_edit_of_first_save(write, state.inode.head, writes)) continue;
-    auto error = make_error(ErrorCode::kIo,
-                            "inode {} has the policy commit=fsync, was never synced, and lacks an edit by host {}. "
-                            "Restore its draft, sync the file to keep its head, or save it again",
-                            state.inode.id, metadata::quote_name(write.host_name));
-    spdlog::warn("an open fails: {}", error.error().message);
-    return error;
+  return std::ranges::any_of(writes, [&](const metadata::UnsyncedWrite& write) {
+    return is_edit_of_first_save(write, state.inode.head, writes);
+  });
+}
+
+Status EmptyFileGuard::check_read(FileHandle& handle, const Caller& caller) {
+  if (!handle.may_lack_edit()) return {};
+  if (!TRY(lacks_closed_edit(*handle.get_node(), caller))) {
+    handle.set_may_lack_edit(false);
+    return {};
   }
-  return {};
+  auto error = make_error(ErrorCode::kIo,
+                          "inode {} has the policy commit=fsync, was never synced, and lacks a later edit. Restore its "
+                          "draft, sync the file to keep its head, or save it again",
+                          inodes_.get_inode(*handle.get_node()).id);
+  spdlog::warn("a read fails: {}", error.error().message);
+  return error;
 }
 
 Status EmptyFileGuard::check_empty_read(const FileHandle& handle, const Caller& caller) {

@@ -7,8 +7,8 @@
 
 namespace sparsefs::vfs {
 
-// Keeps a file whose first save is unpublished from reading as an empty one. The read fails and not the open, which
-// `flock`, `sync` and `sparsefs restore` need. Thread-safe.
+// Keeps a file whose first save is unpublished from reading as an empty or unfilled one. The read fails and not the
+// open, which `flock`, `sync` and `sparsefs restore` need. Thread-safe.
 class EmptyFileGuard {
  public:
   EmptyFileGuard(const Environment& environment, InodeTable& inodes, PathPrefetcher& prefetcher)
@@ -18,9 +18,10 @@ class EmptyFileGuard {
   Status wait_for_open_save(KernelInode& node, const Caller& caller);
   // Whether a new read-only handle must bypass the page cache, from which the kernel reads an empty file by itself.
   Result<bool> needs_direct_reads(KernelInode& node, const Caller& caller);
-  // Fails with kIo if a new handle could read a first save that lacks a later edit (see is_edit_of_first_save()). The
-  // handles that repair such a file pass: write-only, truncating, or writable with O_NONBLOCK, as the command's are.
-  Status check_edited_first_save(KernelInode& node, int open_flags, const Caller& caller);
+  // For FileHandle::may_lack_edit() of a new handle: whether is_edit_of_first_save() holds for a write to its file.
+  Result<bool> lacks_closed_edit(KernelInode& node, const Caller& caller);
+  // Must precede each read. Fails with kIo if the handle was opened in that state, for as long as it lasts.
+  Status check_read(FileHandle& handle, const Caller& caller);
   // For a direct read that has returned no byte. Fails with kIo if the file lacks its first save.
   Status check_empty_read(const FileHandle& handle, const Caller& caller);
 

@@ -105,6 +105,10 @@ class FileHandle : public Handle {
   bool has_lost_changes() const { return has_lost_changes_; }
   void record_lost_changes() { has_lost_changes_ = true; }
 
+  // See EmptyFileGuard::check_read(). A handover drops it, after which the handle reads its committed revision.
+  bool may_lack_edit() const { return may_lack_edit_; }
+  void set_may_lack_edit(bool may_lack_edit) { may_lack_edit_ = may_lack_edit; }
+
   // The process that opened a writable handle; otherwise null. It is set before any other thread has the handle.
   const std::shared_ptr<const metadata::Author>& get_author() const { return author_; }
   void set_author(std::shared_ptr<const metadata::Author> author) { author_ = std::move(author); }
@@ -139,6 +143,7 @@ class FileHandle : public Handle {
   std::atomic<bool> has_taken_non_sqlite_lock_ = false;
   std::atomic<bool> is_revoked_ = false;
   std::atomic<bool> has_lost_changes_ = false;
+  std::atomic<bool> may_lack_edit_ = false;
   std::shared_ptr<FlushController> flush_controller_;
   std::shared_ptr<const metadata::Author> author_;
 };

@@ -284,15 +284,29 @@ def test_new_file_that_is_sized_and_then_filled_is_published(testbed):
 
 @pytest.mark.parametrize("fills_remotely", [False, True])
 @pytest.mark.parametrize("repair", ["restore", "sync", "save"])
-def test_first_save_that_lacks_a_closed_edit_is_not_read(testbed, repair, fills_remotely):
+def test_first_save_that_lacks_a_closed_edit_is_not_read(testbed, tmp_path, repair, fills_remotely):
     path = testbed.local / "model"
     path.write_bytes(b"header" + bytes(7))
     assert (testbed.remote / "model").read_bytes() == b"header" + bytes(7)
     with ((testbed.remote if fills_remotely else testbed.local) / "model").open("r+b") as file:
         file.write(b"HEADERweights")
     for host in (testbed.local, testbed.remote):
-        for flags in (os.O_RDONLY, os.O_RDWR):
-            assert get_errno(os.open, host / "model", flags) == errno.EIO
+        for mode in ("rb", "r+b"):
+            with (host / "model").open(mode) as file:
+                fcntl.flock(file, fcntl.LOCK_SH)
+                assert get_errno(file.read) == errno.EIO
+        for command in (
+            ["cp", "model", "copy"],
+            ["tar", "-c", "model"],
+            [testbed.cluster.binary, "clone", "model", "clone"],
+        ):
+            assert subprocess.run(command, cwd=host / "", capture_output=True, check=False).returncode != 0
+        assert get_errno(shutil.copy, host / "model", tmp_path) == errno.EIO
+        job = Job(testbed)
+        job.send_statements(
+            f"mmap.mmap(os.open('{host / 'model'}', os.O_RDONLY), 0, prot=mmap.PROT_READ)[0]; os._exit(0)"
+        )
+        assert job.process.wait() != 0
     assert testbed.cluster.run("edit", path, "--", "true", "{}", check=False).returncode == 1
     if repair == "restore":
         testbed.cluster.run("restore", path, str(testbed.get_log()[-1]["sequence"]))
