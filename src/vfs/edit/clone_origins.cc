@@ -3,6 +3,7 @@
 #include "metadata/keys.h"
 #include "vfs/edit/part_committer.h"
 #include "vfs/flush/file_committer.h"
+#include "vfs/flush/first_save.h"
 
 namespace sparsefs::vfs {
 
@@ -12,6 +13,7 @@ Result<bool> can_share_origin(const EditCall& call, KernelInodeKind kind, const 
   const KernelInodePointer node = call.mount.inodes.find_open_node(source.id);
   const auto file = node ? call.mount.inodes.get_file(*node) : nullptr;
   if (!file || file->get_state().is_dirty || !call.mount.committer.list_writable_nodes(source.id).empty()) return false;
+  if (TRY(has_edit_of_first_save(call.etcd, source, call.make_context()))) return false;  // Its copy fails.
   const Result<Inode> current = call.directory_tree.get_inode(source.id, call.make_context());
   return !has_error_code(current, ErrorCode::kNotFound) && TRY(current).head.sequence == source.head.sequence;
 }

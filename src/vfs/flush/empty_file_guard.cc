@@ -25,16 +25,11 @@ Result<bool> EmptyFileGuard::needs_direct_reads(KernelInode& node, const Caller&
 
 Result<bool> EmptyFileGuard::lacks_closed_edit(KernelInode& node, const Caller& caller) {
   const InodeState state = inodes_.get_state(node);
-  if (node.is_virtual() || !state.open.file || state.inode.head.revision.size == 0 ||
-      !may_have_first_save(state.inode) || state.open.file->get_state().is_dirty) {
+  if (node.is_virtual() || !state.open.file || !may_have_first_save(state.inode) ||
+      state.open.file->get_state().is_dirty)
     return false;
-  }
-  const auto writes = TRY(convert_io_result(
-      metadata::list_unsynced_writes(environment_.services.directory_tree.get_etcd(), {state.inode.id},
-                                     environment_.contexts.make_caller_context(caller.stop_token))));
-  return std::ranges::any_of(writes, [&](const metadata::UnsyncedWrite& write) {
-    return is_edit_of_first_save(write, state.inode.head, writes);
-  });
+  return convert_io_result(has_edit_of_first_save(environment_.services.directory_tree.get_etcd(), state.inode,
+                                                  environment_.contexts.make_caller_context(caller.stop_token)));
 }
 
 Status EmptyFileGuard::check_read(FileHandle& handle, const Caller& caller) {

@@ -55,6 +55,14 @@ bool is_edit_of_first_save(const UnsyncedWrite& write, const metadata::Head& hea
          write.publication_deadline == Timestamp() && !head.is_synced && std::ranges::any_of(writes, marks_head);
 }
 
+Result<bool> has_edit_of_first_save(etcd::KeyValueStore& etcd, const metadata::Inode& inode,
+                                    const CallContext& context) {
+  if (inode.head.revision.size == 0 || !may_have_first_save(inode)) return false;
+  const std::vector<UnsyncedWrite> writes = TRY(metadata::list_unsynced_writes(etcd, {inode.id}, context));
+  return std::ranges::any_of(writes,
+                             [&](const auto& write) { return is_edit_of_first_save(write, inode.head, writes); });
+}
+
 const UnsyncedWrite* find_other_part(std::span<const UnsyncedWrite> writes, const UnsyncedWrite& own_write) {
   const auto found = std::ranges::find_if(writes, [&](const UnsyncedWrite& write) {
     // The writes of a later writer that is killed, or still running, are not yet part of the file. A metadata restore

@@ -21,6 +21,9 @@ bool is_first_save(const overlay::FileState& file, const metadata::Head& head,
 // only be the layout which the edit has filled. `writes` are keys of any files.
 bool is_edit_of_first_save(const metadata::UnsyncedWrite& write, const metadata::Head& head,
                            std::span<const metadata::UnsyncedWrite> writes);
+// Whether that holds for any key of `inode`.
+Result<bool> has_edit_of_first_save(etcd::KeyValueStore& etcd, const metadata::Inode& inode,
+                                    const CallContext& context);
 // Returns another mount's write that the file would lack if that of `own_write` were published, or null.
 const metadata::UnsyncedWrite* find_other_part(std::span<const metadata::UnsyncedWrite> writes,
                                                const metadata::UnsyncedWrite& own_write);
