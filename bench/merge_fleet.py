@@ -6,20 +6,17 @@ host reported an error or a verified file is not at a revision that the cycles c
 
 import argparse
 import json
-import math
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-Record = dict[str, Any]
+from bench.timeline import Hardware, Record, format_timeline, get_percentile
 
 READ_WORKLOADS = ("read", "mmap", "verify")
 
 
 def summarize_samples(samples: list[float]) -> Record:
-    ordered = sorted(samples)
-    percentiles = {f"p{percent}": ordered[math.ceil(len(ordered) * percent / 100) - 1] for percent in (50, 99)}
-    return percentiles | {"max": ordered[-1]}
+    return {f"p{percent}": get_percentile(samples, percent) for percent in (50, 99)} | {"max": max(samples)}
 
 
 def get_end_time(record: Record) -> float:
@@ -121,16 +118,35 @@ def merge_records(records: list[Record], link_seconds_per_byte: float | None = N
 
 def main(argument_list: list[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("paths", nargs="+", type=Path, metavar="FILE", help="one JSON record a line")
+    parser.add_argument("paths", nargs="+", type=Path, metavar="FILE", help="JSON lines, in one directory per machine")
     parser.add_argument("--link-mbit-s", type=float, help="each host's link rate; adds cycle time / link time")
     parser.add_argument("--wire-ratio", type=float, default=0, help="bytes sent per dirty byte, without retries")
+    parser.add_argument("--store-mbit-s", type=float, help="the rate of all store nodes together, for --timeline")
+    parser.add_argument("--timeline", action="store_true", help="print where the time went, as Markdown")
     arguments = parser.parse_args(argument_list)
+    if arguments.timeline and arguments.link_mbit_s is None:
+        parser.error("--timeline needs --link-mbit-s and --wire-ratio")
+    if arguments.store_mbit_s is not None and arguments.store_mbit_s <= 0:
+        parser.error("--store-mbit-s must be positive")
     link_seconds_per_byte = None
     if arguments.link_mbit_s is not None:
         if arguments.link_mbit_s <= 0 or arguments.wire_ratio <= 0:
             parser.error("--link-mbit-s and --wire-ratio must both be positive")
         link_seconds_per_byte = arguments.wire_ratio * 8 / (arguments.link_mbit_s * 1e6)
-    records = [json.loads(line) for path in arguments.paths for line in path.read_text().splitlines()]
+    records = [
+        {"machine": path.parent.name} | json.loads(line)
+        for path in arguments.paths
+        for line in path.read_text().splitlines()
+    ]
     summary = merge_records(records, link_seconds_per_byte)
-    print(json.dumps(summary, indent=1))
+    if arguments.timeline:
+        if not any("timeline" in record or record["workload"] == "machine" for record in records):
+            parser.error("--timeline needs cycles of `sparsefs bench --mount-pid`, or records of machines")
+        store_bytes_per_second = arguments.store_mbit_s and arguments.store_mbit_s * 1e6 / 8
+        hardware = Hardware(arguments.link_mbit_s * 1e6 / 8, arguments.wire_ratio, store_bytes_per_second)
+        print(format_timeline(records, hardware))
+        verified_count = summary.get("fleet-verify", {}).get("count", 0)
+        print(f"\n{len(summary['errors'])} errors, {len(summary['violations'])} violations, {verified_count} files verified.")
+    else:
+        print(json.dumps(summary, indent=1))
     return 1 if summary["errors"] or summary["violations"] else 0

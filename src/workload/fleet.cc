@@ -76,7 +76,9 @@ Status run_fleet_cycles(const Options& options) {
     Json record = make_fleet_record(options, name);
     record["data"] = get_data_kind_name(options.data_kind);
     record["cycle_index"] = index;
-    if (index == 0 || interval_seconds > 0) record["start_delay_seconds"] = get_unix_time() - due_time;
+    if (index == 0 || interval_seconds > 0) {
+      record.update({{"due_time", due_time}, {"start_delay_seconds", get_unix_time() - due_time}});
+    }
     const Result<Json> result =
         run_cycle(options, workers, {options.directory / name, make_step(options, seed, header.file_size)});
     record.update(result ? *result : Json{{"error", result.error().message}});

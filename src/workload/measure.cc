@@ -1,6 +1,7 @@
 #include "workload/measure.h"
 
 #include <algorithm>
+#include <cmath>
 #include <iostream>
 #include <thread>
 
@@ -97,6 +98,18 @@ void TrafficMeter::add_traffic(Json& record) const {
   }
   // After compression, but without parity and retries.
   record["stored_bytes"] = get_increase("uploaded_bytes") - get_increase("compression_saved_bytes");
+}
+
+Json TrafficMeter::get_metric_increases() const {
+  Json increases = Json::object();
+  if (!initial_counters_) return increases;
+  const nlohmann::json counters = query_counters(directory_).value_or(nlohmann::json::object());
+  for (const auto& [name, value] : counters.items()) {
+    if (!value.is_number()) continue;
+    const double increase = value.get<double>() - initial_counters_->value(name, 0.0);
+    if (increase != 0) increases[name] = std::round(increase * 1e6) / 1e6;
+  }
+  return increases;
 }
 
 void print_record(const Json& record, bool is_json) {

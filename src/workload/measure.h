@@ -15,6 +15,7 @@ using Json = nlohmann::ordered_json;
 class Stopwatch {
  public:
   double get_seconds() const { return std::chrono::duration<double>(SteadyClock::now() - start_).count(); }
+  int64_t get_microseconds() const { return (SteadyClock::now() - start_) / std::chrono::microseconds(1); }
 
  private:
   SteadyClock::time_point start_ = SteadyClock::now();
@@ -33,6 +34,8 @@ class TrafficMeter {
   explicit TrafficMeter(std::filesystem::path directory);
   // Adds the traffic since construction to `record`.
   void add_traffic(Json& record) const;
+  // Returns the increase since construction of each metric that has changed.
+  Json get_metric_increases() const;
 
  private:
   std::filesystem::path directory_;

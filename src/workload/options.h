@@ -20,6 +20,7 @@ struct Options {
   uint64_t seed = 0;
   DataKind data_kind = DataKind::kRandom;
   bool is_json = false;
+  pid_t mount_pid = 0;
 
   uint64_t cycle_count = 3;
   uint64_t delta_count = 0;

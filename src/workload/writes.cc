@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "workload/cycle_timeline.h"
+
 namespace sparsefs::workload {
 namespace {
 
@@ -10,9 +12,10 @@ constexpr uint64_t kSequentialBlockSize = 8 * kMiB;
 
 // Returns the seconds that fsync and close took. File's destructor drops the result of close, so a duplicate is closed
 // first: filesystems report errors on every close.
-Result<double> flush_and_close(File file) {
+Result<double> flush_and_close(File file, CycleTimeline* timeline = nullptr) {
   const Stopwatch stopwatch;
   TRY(file.sync());
+  if (timeline != nullptr) timeline->end_phase("fsync");
   if (::close(::dup(file.descriptor())) != 0) return make_system_error("close");
   {
     const File closed_file = std::move(file);
@@ -105,11 +108,14 @@ Status check_previous_contents(const File& file, const Schedule::Task& task, Mut
   return compare_bytes(range.offset, actual, expected);
 }
 
-Status write_deltas(const Options& options, Workers& workers, const File& file, const Schedule& schedule,
-                    bool reads_first) {
+// Returns the microseconds of each write call.
+Result<std::vector<int64_t>> write_deltas(const Options& options, Workers& workers, const File& file,
+                                          const Schedule& schedule, bool reads_first) {
+  std::vector<int64_t> call_microseconds(schedule.tasks.size());
   Completions completions(schedule.tasks.size());
   const Stopwatch stopwatch;
-  const auto run_task = [&](const Schedule::Task& task, MutableByteSpan buffer) -> Status {
+  const auto run_task = [&](size_t index, MutableByteSpan buffer) -> Status {
+    const Schedule::Task& task = schedule.tasks[index];
     const ByteRange range = task.delta.range;
     const MutableByteSpan bytes = buffer.last(range.length);
     task.delta.render_bytes(bytes);
@@ -119,13 +125,17 @@ Status write_deltas(const Options& options, Workers& workers, const File& file, 
       TRY(sleep_for_seconds(due_seconds - stopwatch.get_seconds(), options.stop_token));
     }
     if (reads_first) TRY(check_previous_contents(file, task, buffer));
-    return file.write_at(range.offset, bytes);
+    const Stopwatch call_stopwatch;
+    TRY(file.write_at(range.offset, bytes));
+    call_microseconds[index] = call_stopwatch.get_microseconds();
+    return {};
   };
-  return workers.run_tasks(schedule.tasks.size(), [&](size_t index, MutableByteSpan buffer) {
-    Status status = run_task(schedule.tasks[index], buffer);
+  TRY(workers.run_tasks(schedule.tasks.size(), [&](size_t index, MutableByteSpan buffer) {
+    Status status = run_task(index, buffer);
     completions.complete_task(index);
     return status;
-  });
+  }));
+  return call_microseconds;
 }
 
 }  // namespace
@@ -185,14 +195,23 @@ Result<Json> run_cycle(const Options& options, Workers& workers, const Cycle& cy
   const Schedule schedule = build_schedule(cycle);
   const TrafficMeter meter(options.directory);
   const double start_time = get_unix_time();
+  CycleTimeline timeline(options.mount_pid);
   const Stopwatch stopwatch;
   File file = TRY(File::open(cycle.path, O_RDWR));
+  timeline.end_phase("open");
   const Header header = cycle.header ? *cycle.header : TRY(Header::read(file));
   const Header next_header = TRY(header.append_step(cycle.step));
-  TRY(write_deltas(options, workers, file, schedule, cycle.read_model != nullptr));
+  timeline.end_phase("header read");
+  const auto call_microseconds = TRY(write_deltas(options, workers, file, schedule, cycle.read_model != nullptr));
   TRY(next_header.write(file, cycle.step));
-  const double flush_seconds = TRY(flush_and_close(std::move(file)));
+  timeline.end_phase("writes");
+  const double flush_seconds = TRY(flush_and_close(std::move(file), &timeline));
+  timeline.end_phase("close");
   Json record = make_write_record(stopwatch.get_seconds(), flush_seconds, schedule.written_bytes);
+  if (options.mount_pid != 0) {
+    record["timeline"] = TRY(timeline.finish());
+    record["timeline"].update({{"write_calls", call_microseconds}, {"metrics", meter.get_metric_increases()}});
+  }
   record.update({{"dirty_bytes", schedule.dirty_bytes},
                  {"start_time", start_time},
                  {"step_count", next_header.step_count},

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "cli/command.h"
+#include "workload/cycle_timeline.h"
 #include "workload/file_model.h"
 #include "workload/workloads.h"
 
@@ -104,6 +105,8 @@ class BenchCommand : public Command {
                            "What to write: random bytes, or bf16 values that compress like weights");
     arguments.add_optional("--seed", &seed_, "The seed of data and offsets (default: random)");
     arguments.add_optional("--json", &options_.is_json, "Print each record as one line of JSON");
+    arguments.add_optional("--mount-pid", &mount_pid_,
+                           "The mount's process. Adds each cycle's phases and use of resources to its JSON record");
     define_traffic_arguments(arguments);
     define_verification_arguments(arguments);
     define_fleet_arguments(arguments);
@@ -119,6 +122,10 @@ class BenchCommand : public Command {
     apply_defaults(workload);
     options_.data_kind = TRY(parse_data_kind(data_kind_name_));
     options_.stop_token = stop_token;
+    TRY(check_range("--mount-pid", mount_pid_, 0, INT32_MAX));
+    options_.mount_pid = static_cast<pid_t>(mount_pid_);
+    // A wrong PID would otherwise fail the first cycle after its commit.
+    TRY(workload::CycleTimeline(options_.mount_pid).finish());
     TRY(check_options(options_));
     if (workload.run != workload::run_write_workload && !options_.verify_directory.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "--workload {} takes no VERIFY_DIRECTORY", options_.workload);
@@ -189,6 +196,7 @@ class BenchCommand : public Command {
 
   workload::Options options_;
   std::string data_kind_name_ = "random";
+  uint64_t mount_pid_ = 0;
   std::optional<uint64_t> seed_;
   std::optional<uint64_t> delta_count_;
   std::optional<uint64_t> thread_count_;
