@@ -21,6 +21,8 @@ MODULES = {
     "cold-reads": "time_cold_reads",
     "read-modify-write": "time_read_modify_write",
     "model-loading": "time_model_loading",
+    "host": "time_host",
+    "monitor": "monitor_machine",
     "merge-fleet": "merge_fleet",
 }
 

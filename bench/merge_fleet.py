@@ -146,7 +146,8 @@ def main(argument_list: list[str]) -> int:
         hardware = Hardware(arguments.link_mbit_s * 1e6 / 8, arguments.wire_ratio, store_bytes_per_second)
         print(format_timeline(records, hardware))
         verified_count = summary.get("fleet-verify", {}).get("count", 0)
-        print(f"\n{len(summary['errors'])} errors, {len(summary['violations'])} violations, {verified_count} files verified.")
+        print(f"\n{len(summary['errors'])} errors, {len(summary['violations'])} violations,", end=" ")
+        print(f"{verified_count} files verified.")
     else:
         print(json.dumps(summary, indent=1))
     return 1 if summary["errors"] or summary["violations"] else 0

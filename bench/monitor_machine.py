@@ -1,6 +1,7 @@
 """Observes one machine of a fleet until SIGTERM, then prints one JSON record for `merge-fleet --timeline`.
 
 The record has the machine's use of CPU, disk and network in each second, and the increase of its processes' metrics.
+This file also runs by itself, with only the standard library.
 """
 
 import argparse

@@ -15,7 +15,7 @@ from bench.measurements import describe_machine
 from bench.run_suite import create_temporary_directory
 from bench.systems import Mount, SparseFs, run_on_mount
 from bench.timeline import Hardware, format_timeline
-from harness.cluster import BINARY
+from harness.cluster import BINARY, REPOSITORY
 
 STORE_COUNT = 15
 WIRE_RATIO = 1.296
@@ -47,8 +47,8 @@ def main(argument_list: list[str]) -> int:
         nodes = system.cluster.list_nodes()
         mount = next(node for node in nodes if node["role"] == "mount")
         addresses = [node["metrics_address"] for node in nodes if node["role"] in ("mount", "store")]
-        command = [sys.executable, "-m", "bench.monitor_machine", "--role=local", "--interface=lo", *addresses]
-        monitor = cleanups.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+        command = [sys.executable, "-m", "bench", "monitor", "--role=local", "--interface=lo", *addresses]
+        monitor = cleanups.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, cwd=REPOSITORY))
         cleanups.callback(monitor.terminate)
         command = [str(arguments.bench_binary.absolute()), "bench", mount["mountpoint"], f"--mount-pid={mount['pid']}"]
         command += ["--json", "--sparse", "--size=800GiB", f"--count={arguments.count}", f"--cycles={arguments.cycles}"]
@@ -58,7 +58,3 @@ def main(argument_list: list[str]) -> int:
     print(describe_machine(), end="\n\n")
     print(format_timeline(records, Hardware(arguments.link_mbit_s * 1e6 / 8, WIRE_RATIO)))
     return 0
-
-
-if __name__ == "__main__":
-    sys.exit(main(sys.argv[1:]))

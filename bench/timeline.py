@@ -39,7 +39,14 @@ REQUEST_HISTOGRAMS = {
     "log_confirmation_seconds": "Log confirmation",
     "anchor_swap_seconds": "Anchor swap",
 }
-EVENT_COUNTERS = ("store_hedges", "store_retries", "store_degraded_puts", "etcd_retries", "commit_waits", "spilled_bytes")
+EVENT_COUNTERS = (
+    "store_hedges",
+    "store_retries",
+    "store_degraded_puts",
+    "etcd_retries",
+    "commit_waits",
+    "spilled_bytes",
+)
 
 
 @dataclass(frozen=True)
@@ -163,7 +170,9 @@ def format_limits(cycles: list[Cycle], hardware: Hardware) -> str:
         due_times = [cycle.record["start_time"] - cycle.phase_ends["start"] for cycle in cycles]
         seconds = max(due + cycle.end for due, cycle in zip(due_times, cycles, strict=True)) - min(due_times)
         wire_bytes = sum(cycle.link_seconds for cycle in cycles) * hardware.link_bytes_per_second
-        text += f"\n\nThe run took {seconds:.1f} s. The store needs {wire_bytes / hardware.store_bytes_per_second:.1f} s."
+        text += (
+            f"\n\nThe run took {seconds:.1f} s. The store needs {wire_bytes / hardware.store_bytes_per_second:.1f} s."
+        )
     return text
 
 
@@ -229,10 +238,14 @@ def find_bucket_bounds(metrics: Counter[str], name: str, percents: Sequence[int]
 def format_requests(cycles: list[Cycle], machines: list[Record]) -> str:
     rows = []
     if calls := [call / 1000 for cycle in cycles for call in cycle.record["timeline"]["write_calls"]]:
-        rows.append(["`write` call", len(calls), f"{statistics.mean(calls):.1f}", *format_percentiles(calls, (50, 99), 1)])
+        rows.append(
+            ["`write` call", len(calls), f"{statistics.mean(calls):.1f}", *format_percentiles(calls, (50, 99), 1)]
+        )
     events = []
     for role in dict.fromkeys(machine["role"] for machine in machines):
-        metrics = sum((Counter(machine["metrics"]) for machine in machines if machine["role"] == role), Counter())
+        metrics: Counter[str] = sum(
+            (Counter(machine["metrics"]) for machine in machines if machine["role"] == role), Counter()
+        )
         for name, label in REQUEST_HISTOGRAMS.items():
             if count := int(metrics[f"{name}_count"]):
                 mean = f"{metrics[f'{name}_sum'] * 1000 / count:.1f}"

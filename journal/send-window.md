@@ -121,3 +121,17 @@ Alternating runs with 12+3, in MB/s; no fleet has run it:
 | 500 kB | 28.5, 26.7, 26.6 | 31.2, 29.7, 32.4 |
 
 The bytes received are the same, and the queue drops 20% to 55% more packets.
+
+## Release 0.3.0 with 64 hosts
+
+With 32 store nodes and a cycle every 24 s. Three figures are three alternating runs.
+
+| bf16 | Cycle, p50 | Cycle, p99 | Cold read, MB/s |
+|---|---|---|---|
+| 0.2.0, 4+2 | 10.2, 10.0, 10.7 s | 13.3, 13.3, 14.3 s | 23.4, 22.9, 22.9 |
+| 0.3.0, 4+2 | 6.0, 6.2, 6.1 s | 7.6, 8.2, 7.6 s | 33.3, 32.8, 32.3 |
+| 0.3.0, 12+3 | 5.3 s | 6.7 s | **29.0** |
+
+The cycle is 1.7 times as fast with 4+2 (target 1.4) and 1.9 times with 12+3 (target 1.65). A cold read is 1.43 and **1.27** times as fast
+(target 1.35), before a [change to the get window](#gets-of-a-wide-code) that was timed only on one machine.
+These runs precede the last changes to the send window, which matter at 600 hosts.

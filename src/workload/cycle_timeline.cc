@@ -79,7 +79,8 @@ Status CycleTimeline::sample_until_stopped(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex);
   std::condition_variable_any stop_signal;
   for (Duration interval = kFirstSampleInterval;;) {
-    const bool is_stopped = stop_signal.wait_for(lock, stop_token, interval, [&] { return stop_token.stop_requested(); });
+    const bool is_stopped =
+        stop_signal.wait_for(lock, stop_token, interval, [&] { return stop_token.stop_requested(); });
     TRY(add_sample());
     if (is_stopped) return {};
     if (samples_.size() < kMaxSampleCount) continue;

@@ -123,6 +123,7 @@ def test_foreign_file_is_left_unchanged(tmp_path, workload):
         ("--size=1MiB", "--size"),
         ("--size=8MiB", "do not fit"),
         ("--host-index=1", "--host-index"),
+        ("--mount-pid=2000000000", "process 2000000000"),
         ("--workload=verify", "needs --file"),
     ],
 )
