@@ -173,6 +173,6 @@ def test_merge_divides_each_cycle_time_by_its_own_link_time(tmp_path):
 def test_cycle_benchmark_reports_the_cpu_time_of_mount_and_nodes(tmp_path):
     options = ["--count=12", "--rounds=1", f"--data-directory={tmp_path}", f"--tmpfs-directory={tmp_path}"]
     output = run_command(sys.executable, "-m", "bench", "cycle", *options, cwd=REPOSITORY).stdout
-    rows = re.findall(r"^(\w+) .* GiB/s; CPU s/GiB: mount ([\d.]+) .* nodes ([\d.]+) ", output, re.MULTILINE)
+    rows = re.findall(r"^(\w+) .* GiB/s; CPU s/GiB: mount ([\d.]+), nodes ([\d.]+)$", output, re.MULTILINE)
     assert [row[0] for row in rows] == ["discard", "tmpfs"]
     assert all(float(cpu_seconds) > 0 for row in rows for cpu_seconds in row[1:])
