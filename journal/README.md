@@ -118,6 +118,7 @@ models.
 
 ## Tests, benchmarks and the build
 
+- [Where the time goes](where-the-time-goes.md)
 - [The history checker](history-checker.md)
 - [A review of loosened tests](loosened-tests.md), and [unreliable ones](unreliable-tests.md)
 - Suspected faults of [the data path](data-leads.md), [names and locks](mount-leads.md), [the store](store-leads.md) and

@@ -38,11 +38,16 @@ KillWatchdog::Watch::Watch(KillWatchdog& watchdog, vfs::ThreadId thread_id) : sh
   entry_ = entry.begin();
   entry_->thread_id = thread_id;
   current_stop_token = entry_->stop_source.get_token();
-  MutexLock lock(shard_.mutex);
-  if (watchdog.stop_token_.stop_requested() || shard_.killed_thread_ids.contains(thread_id)) {
+  bool has_killed_id = false;
+  {
+    MutexLock lock(shard_.mutex);
+    has_killed_id = shard_.killed_thread_ids.contains(thread_id);
+    shard_.entries.splice(shard_.entries.end(), entry);
+  }
+  // A new thread may have reused the ID since the last poll.
+  if (watchdog.stop_token_.stop_requested() || (has_killed_id && is_thread_ending(thread_id))) {
     entry_->stop_source.request_stop();
   }
-  shard_.entries.splice(shard_.entries.end(), entry);
 }
 
 KillWatchdog::Watch::~Watch() {

@@ -39,7 +39,8 @@ def test_put_is_read_back_only_if_its_reply_has_no_checksum(start_s3_cluster, pr
     put_targets, read_targets = set(), set()
 
     def record_request(request):
-        (put_targets if request.method == "PUT" else read_targets).add(request.target)
+        if "/anchor" not in request.target:  # The log's writer reads the anchor and its probe for their contents.
+            (put_targets if request.method == "PUT" else read_targets).add(request.target)
         if request.method == "PUT" and not returns_checksum:
             return *proxy.forward_request(request), STATIC_PAGE_HEADERS
 

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import math
+import mmap
 import os
 import signal
 import subprocess
@@ -32,7 +33,9 @@ def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed,
     for read in reads:
         read.wait_until_blocked()
     time.sleep(0.5)
-    read = BackgroundCall(file.read, 0, MIB).wait_until_blocked()
+    # The kernel splits a read into an unaligned buffer in two, and each request may get another version.
+    buffer = mmap.mmap(-1, MIB)
+    read = BackgroundCall(os.preadv, file.descriptor, [buffer], 0).wait_until_blocked()
     time.sleep(delay_seconds)
     versions = [bytes(file.expected)]
     for _ in range(9):
@@ -44,7 +47,8 @@ def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed,
     collection.exception(60)  # It waits for the dead node, after the others have deleted the chunk.
     testbed.cluster.send_signal(testbed.local.name, signal.SIGCONT)
     wait_until(read.done, "the read to end long before mount.io_timeout", timeout=100)
-    assert read.result() in versions
+    assert read.result() == MIB
+    assert buffer[:] in versions
 
 
 def test_sequential_reader_of_a_throttled_store_gets_no_error(start_cluster):
