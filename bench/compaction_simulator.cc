@@ -52,8 +52,8 @@ struct Design {
 };
 
 const std::map<std::string, Distribution> kDistributions = {
-    {"uniform-1-16", {1, 16}}, {"log-1-16", {1, 16, true}},        {"4", {4, 4}},
-    {"uniform-1-4", {1, 4}},   {"hot-log-1-16", {1, 16, true, 0.5}}, {"1", {1, 1}},
+    {"uniform-1-16", {1, 16}},     {"log-1-16", {1, 16, true}},          {"4", {4, 4}},
+    {"uniform-1-4", {1, 4}},       {"hot-log-1-16", {1, 16, true, 0.5}}, {"1", {1, 1}},
     {"hot-1", {1, 1, false, 0.5}}, {"very-hot-1", {1, 1, false, 0.9}}};
 
 const std::map<std::string, Design> kDesigns = {
@@ -166,7 +166,8 @@ class SimulatedFile {
     for (int64_t offset = 0; offset < size_; offset += kWindowSize) {
       double garbage_bytes = 0;
       std::vector<size_t> indexes;
-      for (auto entry = extents_.find(offset); entry != extents_.end() && entry->first < offset + kWindowSize; ++entry) {
+      for (auto entry = extents_.find(offset); entry != extents_.end() && entry->first < offset + kWindowSize;
+           ++entry) {
         if (!std::ranges::contains(indexes, entry->second.chunk_index)) indexes.push_back(entry->second.chunk_index);
       }
       for (const size_t index : indexes) garbage_bytes += chunks_[index].length - chunks_[index].live_bytes;
@@ -193,7 +194,8 @@ class SimulatedFile {
   std::vector<bool> select_chunks() const {
     std::vector<double> region_ages(divide_rounding_up(size_, design_.region_size));
     for (const auto& [begin, extent] : extents_) {
-      region_ages[begin / design_.region_size] += (extent.end - begin) * (cycle_ - chunks_[extent.chunk_index].cycle + 1);
+      region_ages[begin / design_.region_size] +=
+          (extent.end - begin) * (cycle_ - chunks_[extent.chunk_index].cycle + 1);
     }
     std::vector<bool> is_seen(chunks_.size());
     std::vector<std::pair<double, size_t>> candidates;
@@ -288,11 +290,12 @@ void simulate_design(int64_t size, const std::string& distribution_name, const s
   }
   const Totals& end = file.totals;
   const double written_bytes = end.written_bytes - start.written_bytes;
-  std::println("{:13} {:15} rewritten {:.3f}  put {:.3f}  puts/GiB {:4.0f}  head {:.2f}  stored {:.2f}  extents/4MiB {:.1f}",
-               distribution_name, design_name, (end.rewritten_bytes - start.rewritten_bytes) / written_bytes,
-               (end.put_bytes - start.put_bytes) / written_bytes,
-               (end.put_count - start.put_count) / written_bytes * 1024 * kMiB, 1 + garbage_sum / kMeasuredCycleCount,
-               stored_sum / kMeasuredCycleCount / size, 1.0 * file.count_extents() * kWindowSize / size);
+  std::println(
+      "{:13} {:15} rewritten {:.3f}  put {:.3f}  puts/GiB {:4.0f}  head {:.2f}  stored {:.2f}  extents/4MiB {:.1f}",
+      distribution_name, design_name, (end.rewritten_bytes - start.rewritten_bytes) / written_bytes,
+      (end.put_bytes - start.put_bytes) / written_bytes,
+      (end.put_count - start.put_count) / written_bytes * 1024 * kMiB, 1 + garbage_sum / kMeasuredCycleCount,
+      stored_sum / kMeasuredCycleCount / size, 1.0 * file.count_extents() * kWindowSize / size);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/range_map.h"
+#include "cache/cache_options.h"
 #include "format/compaction.h"
 #include "format/memory_chunks.h"
 #include "maintenance/collection/mark.h"
@@ -94,6 +95,21 @@ class ScaleBenchmark : public testing::Test {
     return commit_edits(trees, base, make_large_edits(draw_ranges(base.size, count, kMiB, 16 * kMiB)), base.size);
   }
 
+  format::Revision apply_plan(format::ExtentTrees& trees, format::Revision revision,
+                              const format::CompactionPlan& plan) {
+    std::vector<format::MovedExtent> moved;
+    for (const std::vector<format::Extent>& extents : plan.moves) {
+      const format::ChunkRef chunk = make_data_chunk(format::count_extent_bytes(extents));
+      uint32_t offset = 0;
+      for (const format::Extent& extent : extents)
+        moved.push_back({extent, chunk, std::exchange(offset, offset + extent.range.length)});
+    }
+    std::ranges::sort(moved, {}, [](const format::MovedExtent& extent) { return extent.source.range.offset; });
+    const auto edits = list_move_edits(trees, revision, moved, format::kMinOriginFormatVersion, context_).value();
+    revision = commit_edits(trees, revision, edits, revision.size);
+    return commit_edits(trees, revision, make_large_edits(plan.windows), revision.size);
+  }
+
   const CallContext context_{make_deadline(std::chrono::hours(1))};
   format::MemoryChunks chunks_;
   std::mt19937_64 random_{1};  // NOLINT(bugprone-random-generator-seed): runs must be comparable.
@@ -129,6 +145,38 @@ TEST_F(ScaleBenchmark, NodeSizes) {
         std::println(", warm {:.1f} ms", measure_milliseconds(compose));
       }
     }
+  }
+}
+
+// The product's planner on a file of 800 GiB, and the composition of a cycle with the mount's default cache.
+TEST_F(ScaleBenchmark, CompactionUnderSmallDeltas) {
+  constexpr uint64_t kSize = 800 * kGiB;
+  constexpr size_t kDeltaCount = 24576;
+  const auto make_cycle = [&](size_t count) {
+    return make_large_edits(draw_ranges(kSize, count * kDeltaCount, kMiB, kMiB));
+  };
+  format::ExtentTrees trees(chunks_.make_loader(), kGiB);
+  format::Revision revision = publish_file(trees, kSize);
+  for (int round = 0; round < 40; ++round) {
+    // Maintenance examines such a file about once in five cycles.
+    revision = commit_edits(trees, revision, make_cycle(5), kSize);
+    format::CompactionPlan plan;
+    const format::CompactionPolicy policy{.max_batch_bytes = UINT64_MAX};
+    const double plan_time =
+        measure_milliseconds([&] { plan = plan_compaction(trees, revision, policy, context_).value(); });
+    revision = apply_plan(trees, revision, plan);
+    if (round % 10 != 9) continue;
+    std::println("cycle {}: {} extents, plan in {:.0f} ms, {} merged windows, rewritten over written {:.3f}",
+                 5 * round + 5, revision.extent_count, plan_time, plan.windows.size(),
+                 1.0 * plan.batch_bytes / (5 * kDeltaCount * kMiB));
+  }
+  format::ExtentTrees mount_trees(chunks_.make_loader(), cache::CacheOptions().tree_memory_size);
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    const auto edits = make_cycle(1);
+    chunks_.read_bytes = chunks_.written_bytes = 0;
+    const double time = measure_milliseconds([&] { revision = commit_edits(mount_trees, revision, edits, kSize); });
+    std::println("compose: {:.0f} ms, {} MiB read, {} MiB written", time, chunks_.read_bytes / kMiB,
+                 chunks_.written_bytes / kMiB);
   }
 }
 
@@ -172,8 +220,8 @@ TEST_F(ScaleBenchmark, AgingUnderDeltas) {
       revision = run_cycle(trees, revision, 0.03);
       if (has_compaction) {
         const format::CompactionPlan plan = format::plan_compaction(trees, revision, {}, context_).value();
-        revision = commit_edits(trees, revision, make_large_edits(plan.windows), size);
-        rewritten_bytes += plan.windows.size() * format::kMaxChunkSize;
+        revision = apply_plan(trees, revision, plan);
+        rewritten_bytes += plan.batch_bytes;
       }
       const auto marked = marker.mark_keys(std::array{metadata::CollectionRoot{.head = {revision}}}).value();
       max_ratio = std::max(max_ratio, static_cast<double>(marked.byte_count) / size);

@@ -9,7 +9,7 @@ namespace sparsefs::cache {
 struct CacheOptions {
   uint64_t size = 8 * kGiB;  // On disk. Limited to a quarter of the space that is free at start-up.
   uint64_t memory_size = 256 * kMiB;
-  uint64_t tree_memory_size = 128 * kMiB;
+  uint64_t tree_memory_size = 384 * kMiB;
   bool use_peers = true;
   PeerOptions peers;
 

@@ -20,9 +20,16 @@ struct RangeEdit {
   ByteRange range;
   std::optional<ChunkRef> chunk;
   uint32_t chunk_offset = 0;
+  ContentId origin{};  // As in Extent.
 };
 
-// Two uploads of the same bytes have one ID and two keys, and one of them may be lost.
+// Returns the edit that gives a revision `extent`.
+inline RangeEdit make_edit(const Extent& extent) {
+  return {extent.range, extent.chunk, extent.chunk_offset, extent.origin};
+}
+
+// Two uploads of the same bytes have one ID and two keys, and one of them may be lost. kSameId compares contents, and
+// so also accepts equal content IDs: bytes that compaction has moved. kSameKey compares storage.
 enum class ChunkEquality { kSameId, kSameKey };
 
 // The first `max_count` differences from `offset` on.
@@ -42,6 +49,9 @@ class ExtentTrees {
   // Returns the first `limit` extents that overlap `range`, clipped to it, in offset order.
   Result<std::vector<Extent>> find_extents(const Revision& revision, ByteRange range, const CallContext& context,
                                            size_t limit = SIZE_MAX);
+
+  // Whether the cache can hold all of `revision`, beside a successor that shares no node with it.
+  bool can_cache_with_successor(const Revision& revision) const;
 
   // Loads the nodes that compose() would need for edits of `ranges`, which are sorted and disjoint.
   Status prefetch(const Revision& revision, std::span<const ByteRange> ranges, const CallContext& context);

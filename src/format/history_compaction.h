@@ -8,13 +8,13 @@
 
 // Stores each older revision of a file as its differences from a newer one. Compaction of the head copies bytes that
 // the older revisions go on referencing in the old chunks, and so without this step a history can hold one copy of the
-// file per entry. It compares bytes, so it needs no record of where a copy came from. It has no I/O of its own.
+// file per entry. It compares bytes where no origin shows that they are a copy. It has no I/O of its own.
 namespace sparsefs::format {
 
 struct HistoryPolicy {
   // A history is rewritten if its chunks exceed this multiple of its distinct bytes by more than `min_saving_bytes`,
   // or if its duplicates do so for `max_duplicate_ratio`.
-  double max_storage_ratio = 1.5;
+  double max_storage_ratio = 1.55;
   double max_duplicate_ratio = 0.5;
   uint64_t min_saving_bytes = 4 * kKiB;
   // A revision keeps a chunk of its own that it uses to this degree; from any other, its bytes are copied.
@@ -32,7 +32,10 @@ struct RetainedRevision {
 struct RevisionDifference {
   std::vector<ByteRange> ranges;
   std::vector<Extent> extents;  // The revision's own, within `ranges`.
-  double duplicate_ratio = 0;   // Of those bytes, estimated: how many equal the reference's nevertheless.
+  // The parts of `ranges` that have equal content IDs, and the parts of `extents` outside them.
+  std::vector<ByteRange> moved_ranges;
+  std::vector<Extent> changed_extents;
+  double duplicate_ratio = 0;  // Of the changed bytes, estimated: how many equal the reference's nevertheless.
 };
 
 // Sampled values of RevisionDifference::duplicate_ratio, by the root nodes of the revision and of its reference.

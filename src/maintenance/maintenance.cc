@@ -157,6 +157,7 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
     return true;
   });
   if (options.compaction) {
+    start_task("compaction_queue", poll_interval, make_unconditional_pass([&] { return compactor.refresh_queue(); }));
     start_task("compaction", options.interval, [&] {
       compactor.schedule_waiting_files();
       return true;

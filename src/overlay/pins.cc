@@ -40,9 +40,9 @@ std::optional<format::Revision> LazyUploadPin::find_composed_tree(const format::
                                                                   std::span<const format::RangeEdit> edits,
                                                                   uint64_t size) const {
   const auto is_same_edit = [](const format::RangeEdit& left, const format::RangeEdit& right) {
-    const auto& [range, chunk, chunk_offset] = left;
+    const auto& [range, chunk, chunk_offset, origin] = left;
     return range == right.range && chunk == right.chunk && chunk_offset == right.chunk_offset &&
-           get_scheme(left) == get_scheme(right);
+           origin == right.origin && get_scheme(left) == get_scheme(right);
   };
   const std::shared_ptr<const ComposedTree> tree = composed_tree_;
   if (!tree || tree->base != base || tree->result.size != size) return std::nullopt;

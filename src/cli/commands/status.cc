@@ -10,6 +10,7 @@
 #include "cli/output.h"
 #include "maintenance/audit/garbage_classifier.h"
 #include "maintenance/audit/redundancy_check.h"
+#include "maintenance/compaction/compactor.h"
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "metadata/session/host_fencing.h"
@@ -276,6 +277,19 @@ Status check_clients(const store::StoreOptions& options, etcd::KeyValueStore& et
   return {};
 }
 
+// Maintenance itself reports a backlog that is too old.
+Status report_compaction(etcd::KeyValueStore& etcd, const CallContext& context, HealthReport& report) {
+  const auto backlog = TRY(maintenance::read_work_backlog(etcd, maintenance::kCompactionTaskName, context));
+  const auto max_age = std::chrono::floor<std::chrono::seconds>(backlog.max_age);
+  report.details["compaction_backlog"] = {
+      {"file_count", backlog.item_count}, {"bytes", backlog.byte_count}, {"age_seconds", max_age.count()}};
+  if (backlog.item_count == 0) return {};
+  report.summary.push_back(std::format("Compaction backlog: {} in {} files; the oldest has waited {}.",
+                                       format_byte_size(backlog.byte_count), backlog.item_count,
+                                       format_duration(max_age)));
+  return {};
+}
+
 // An upgrade in progress is no problem: the operator restarts one node at a time, each once `status` succeeds.
 Status check_format(etcd::KeyValueStore& etcd, const CallContext& context, HealthReport& report) {
   constexpr size_t kMaxListedCount = 5;
@@ -338,6 +352,7 @@ class StatusCommand : public Command {
     if (status) status = metadata::check_filesystem_not_replaced(*connection.etcd, context);
     if (status) status = check_diverged_members(*connection.etcd, context, report);
     if (status) status = check_format(*connection.etcd, context, report);
+    if (status) status = report_compaction(*connection.etcd, context, report);
     if (status && !config.meta_node.members.empty())
       report_outdated_members(members, *connection.http, context, report);
     if (status) status = check_store(config, connection, members.etcd_token, context, report);

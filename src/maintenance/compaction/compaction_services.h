@@ -1,5 +1,8 @@
 #pragma once
 
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
 #include "base/thread_pool.h"
 #include "format/compaction.h"
 #include "maintenance/collection/mark.h"
@@ -11,7 +14,20 @@ namespace sparsefs::maintenance {
 // What the compaction of heads and of histories share. Thread-safe.
 struct CompactionServices {
   static constexpr uint64_t kTreeCacheSize = 256 * kMiB;
+  // New chunks in progress, for one batch. Those of moves are small, and each takes several gets.
   static constexpr size_t kWindowConcurrency = 16;
+  static constexpr size_t kMoveConcurrency = 64;
+  // After a failure, since an attempt that fails can copy gigabytes for nothing.
+  static constexpr int kDelayPassCount = 30;
+
+  // Returns false if `error` is no failure: a file may be removed, and a history entry trimmed, at any time.
+  bool report_failure(metadata::InodeId id, const Error& error) const {
+    if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kStale) return false;
+    if (contexts.get_stop_token().stop_requested()) return true;
+    failure_count.Increment();
+    spdlog::warn("compaction of inode {} failed: {}", id, error.message);
+    return true;
+  }
 
   format::BlockReader make_reader(const ContextFactory& read_contexts) {
     return [this, read_contexts](const format::ChunkRef& chunk, ByteRange range) {
@@ -46,15 +62,17 @@ struct CompactionServices {
   const uint64_t window_size = format::kMaxChunkSize;
   SourceReader sources{store};
   format::ExtentTrees trees{make_loader(), kTreeCacheSize};
-  ThreadPool window_pool{"compact-window", kWindowConcurrency};
+  ThreadPool window_pool{"compact-window", kMoveConcurrency};
+  prometheus::Counter& failure_count =
+      get_counter("compaction_failures", "Compaction batches that ended with an error");
+  prometheus::Counter& rewritten_bytes =
+      get_counter("compaction_rewritten_bytes", "Bytes of file data that compaction copied");
 };
 
-// In order of precedence.
 enum class CompactionOutcome {
   kCompact,
   kRewritten,  // The file should be examined once more.
   kDeferred,   // Work is left that has to wait, for free space or for the close of a file.
-  kPartial,    // The next batch can start at once.
 };
 
 }  // namespace sparsefs::maintenance

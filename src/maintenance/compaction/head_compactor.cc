@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <set>
 
 #include "base/metrics.h"
@@ -23,50 +24,51 @@ constexpr Duration kMinRetentionTime = std::chrono::seconds(10);
 constexpr Duration kMaxRetentionTime = std::chrono::minutes(2);
 constexpr Duration kHeadPollInterval{100};
 constexpr size_t kMaxReplacementAttemptCount = 32;
+constexpr size_t kMaxUpdatedAncestorCount = 15;
 
 }  // namespace
 
-Result<format::CompactionPlan> HeadCompactor::plan_batch(const format::Revision& revision, const CallContext& context) {
-  format::CompactionPolicy policy{.window_size = services_.window_size};
-  policy.max_batch_window_count *= format::kMaxChunkSize / policy.window_size;
-  auto plan = TRY(format::plan_compaction(trees_, revision, policy, context));
-  if (plan.windows.empty()) return plan;
-  const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_context()));
-  policy.max_batch_bytes =
-      kMaxBatchFreeRatio * std::max(0.0, usage.available_bytes - kReservedCapacityRatio * usage.capacity_bytes);
-  if (plan.windows.size() * policy.window_size <= policy.max_batch_bytes) return plan;
-  return format::plan_compaction(trees_, revision, policy, context);
-}
-
-Result<CompactionOutcome> HeadCompactor::compact_head(metadata::InodeId id, const metadata::Head& head,
-                                                      etcd::Sequence& last_branch_sequence) {
-  const std::optional<etcd::Sequence> branch_tip = TRY(select_branch_tip(id, head, last_branch_sequence));
+Result<HeadExamination> HeadCompactor::examine_head(metadata::InodeId id, const metadata::Head& head,
+                                                    etcd::Sequence& last_branch_sequence) {
+  HeadExamination examination{.branch_tip = TRY(select_branch_tip(id, head, last_branch_sequence)).value_or(0)};
   const auto is_head = [&]() -> Result<bool> {
     return TRY(metadata::read_inode(etcd_, id, 0, contexts_.make_context())).inode.head.revision == head.revision;
   };
-  format::CompactionPlan plan;
   const auto plan_head = [&](const ContextFactory& read_contexts) -> Status {
-    plan = TRY(plan_batch(head.revision, read_contexts.make_pass_context()));
+    const format::CompactionPolicy policy{.window_size = services_.window_size, .max_batch_bytes = 0};
+    examination.backlog_bytes =
+        TRY(format::plan_compaction(trees_, head.revision, policy, read_contexts.make_pass_context())).backlog_bytes;
     return {};
   };
-  if (!TRY(services_.sources.run_unpinned_job(contexts_, is_head, plan_head))) return CompactionOutcome::kRewritten;
-  if (plan.windows.empty() && !branch_tip) {
-    return plan.is_partial ? CompactionOutcome::kDeferred : CompactionOutcome::kCompact;
-  }
-  // Only a file that needs rewriting pays for a pin, which keeps the source chunks if the file is committed meanwhile.
+  examination.is_outdated = !TRY(services_.sources.run_unpinned_job(contexts_, is_head, plan_head));
+  return examination;
+}
+
+Result<format::CompactionPlan> HeadCompactor::plan_batch(const format::Revision& revision) {
+  const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_context()));
+  const double spare_bytes = std::max(0.0, usage.available_bytes - kReservedCapacityRatio * usage.capacity_bytes);
+  format::CompactionPolicy policy{.window_size = services_.window_size};
+  policy.max_batch_bytes = std::min<double>(policy.max_batch_bytes, kMaxBatchFreeRatio * spare_bytes);
+  return format::plan_compaction(trees_, revision, policy, contexts_.make_pass_context());
+}
+
+Result<BatchResult> HeadCompactor::run_batch(metadata::InodeId id, etcd::Sequence branch_tip,
+                                             const std::function<void()>& on_applied) {
+  // The pin keeps the source chunks if the file is committed meanwhile.
   const CallContext context = contexts_.make_context();
   metadata::PinnedInode source =
-      TRY(branch_tip ? session_.pin_history(id, *branch_tip, context) : session_.pin_head(id, {}, context));
-  if (source.inode.head.revision != head.revision)
-    plan = TRY(plan_batch(source.inode.head.revision, contexts_.make_pass_context()));
-  if (plan.windows.empty()) return CompactionOutcome::kRewritten;
-  Batch batch = TRY(rewrite_windows(id, source.inode.head.revision, plan));
-  batch.is_from_head = !branch_tip;
+      TRY(branch_tip != 0 ? session_.pin_history(id, branch_tip, context) : session_.pin_head(id, {}, context));
+  format::CompactionPlan plan = TRY(plan_batch(source.inode.head.revision));
+  const BatchResult result{plan.backlog_bytes - plan.batch_bytes, plan.is_empty() && plan.is_partial()};
+  if (plan.is_empty()) return result;
+  Batch batch = TRY(copy_batch(id, source.inode.head.revision, std::exchange(plan, {})));
+  batch.is_from_head = branch_tip == 0;
   source.pin.reset();
-  TRY(publish_batch(batch));
+  TRY(publish_batch(batch, on_applied));
   get_counter("compaction_batches", "Batches that compaction finished").Increment();
-  spdlog::info("compacted {} windows of inode {}", batch.windows.size(), id);
-  return plan.is_partial ? CompactionOutcome::kPartial : CompactionOutcome::kRewritten;
+  spdlog::info("compacted {} windows and {} other extents of inode {}", batch.windows.size(),
+               batch.moved_extents.size(), id);
+  return result;
 }
 
 Result<std::optional<etcd::Sequence>> HeadCompactor::select_branch_tip(metadata::InodeId id, const metadata::Head& head,
@@ -90,25 +92,33 @@ Result<std::optional<etcd::Sequence>> HeadCompactor::select_branch_tip(metadata:
   return tip;
 }
 
-Result<HeadCompactor::Batch> HeadCompactor::rewrite_windows(metadata::InodeId id, const format::Revision& revision,
-                                                            const format::CompactionPlan& plan) {
-  static auto& rewritten_bytes = get_counter("compaction_rewritten_bytes", "Bytes of file data that compaction copied");
+Result<HeadCompactor::Batch> HeadCompactor::copy_batch(metadata::InodeId id, const format::Revision& revision,
+                                                       const format::CompactionPlan& plan) {
   Batch batch{id, TRY(session_.create_upload_pin(contexts_.make_context()))};
-  batch.windows.resize(plan.windows.size());
-  const format::UploadId upload_id = batch.pin->get_upload_id();
   const format::BlockReader reader = services_.make_reader(contexts_);
+  const format::DataChunkWriter writer = services_.make_data_writer(batch.pin->get_upload_id());
+  batch.windows.resize(plan.windows.size());
   TRY(services_.window_pool.run_parallel(
       plan.windows.size(), CompactionServices::kWindowConcurrency, [&](size_t index) -> Status {
-        batch.windows[index] =
-            TRY(format::rewrite_window(trees_, revision, plan.windows[index], reader,
-                                       services_.make_data_writer(upload_id), contexts_.make_context()));
-        rewritten_bytes.Increment(batch.windows[index].chunk.get_plain_length());
+        batch.windows[index] = TRY(
+            format::rewrite_window(trees_, revision, plan.windows[index], reader, writer, contexts_.make_context()));
+        services_.rewritten_bytes.Increment(batch.windows[index].chunk.get_plain_length());
         return {};
       }));
+  std::vector<std::vector<format::MovedExtent>> moves(plan.moves.size());
+  TRY(services_.window_pool.run_parallel(
+      moves.size(), CompactionServices::kMoveConcurrency, [&](size_t index) -> Status {
+        moves[index] = TRY(format::move_extents(plan.moves[index], reader, writer));
+        services_.rewritten_bytes.Increment(format::count_extent_bytes(plan.moves[index]));
+        return {};
+      }));
+  batch.moved_extents = moves | std::views::join | std::ranges::to<std::vector>();
+  std::ranges::sort(batch.moved_extents, {},
+                    [](const format::MovedExtent& moved) { return moved.source.range.offset; });
   return batch;
 }
 
-Status HeadCompactor::publish_batch(const Batch& batch) {
+Status HeadCompactor::publish_batch(const Batch& batch, const std::function<void()>& on_applied) {
   const Deadline final_deadline = make_deadline(kMaxRetentionTime);
   Deadline idle_deadline = final_deadline;
   std::optional<format::Revision> compacted;  // The last head that was seen to have the batch.
@@ -126,6 +136,8 @@ Status HeadCompactor::publish_batch(const Batch& batch) {
     const Result<AppliedBatch> applied = apply_batch(batch);
     if (!has_error_code(applied, ErrorCode::kConflict)) compacted = TRY(applied).head_revision;
     const bool is_inherited = applied && applied->is_inherited;
+    if (applied && !is_inherited && !batch.windows.empty()) TRY(apply_windows_to_ancestors(batch));
+    on_applied();
     // The heads of other branches say nothing about a batch from a branch tip.
     inheriting_commit_count = is_inherited && batch.is_from_head ? inheriting_commit_count + 1 : 0;
     if (!is_inherited || idle_deadline == final_deadline) idle_deadline = make_deadline(kMinRetentionTime);
@@ -137,12 +149,47 @@ Result<HeadCompactor::AppliedBatch> HeadCompactor::apply_batch(const Batch& batc
   metadata::PinnedInode source = TRY(session_.pin_head(batch.inode_id, {}, contexts_.make_context()));
   const format::Revision revision = source.inode.head.revision;
   const CallContext context = contexts_.make_pass_context();
-  const auto edits = TRY(format::list_relocation_edits(trees_, revision, batch.windows, context));
+  auto edits = TRY(format::list_move_edits(trees_, revision, batch.moved_extents, etcd_.get_format_version(), context));
+  const auto window_edits = TRY(format::list_relocation_edits(trees_, revision, batch.windows, context));
+  const auto middle = edits.insert(edits.end(), window_edits.begin(), window_edits.end());
+  std::ranges::inplace_merge(edits, middle, {}, [](const format::RangeEdit& edit) { return edit.range.offset; });
   if (edits.empty()) return AppliedBatch{revision, true};
   const format::UploadId upload_id = batch.pin->get_upload_id();
   const format::Revision replacement =
       TRY(trees_.compose(revision, edits, revision.size, upload_id, services_.make_writer(upload_id), context));
   return AppliedBatch{TRY(replace_moving_head(batch, std::move(source), replacement))};
+}
+
+Status HeadCompactor::apply_windows_to_ancestors(const Batch& batch) {
+  static auto& replaced_count =
+      get_counter("compaction_replaced_entries", "Older history entries that compaction replaced");
+  const CallContext context = contexts_.make_pass_context();
+  const format::UploadId upload_id = batch.pin->get_upload_id();
+  auto entries = TRY(metadata::read_history(etcd_, batch.inode_id, 0, contexts_.make_context()));
+  auto stored = std::ranges::find_if(entries, [](const auto& other) { return other.entry.was_head; });
+  for (size_t count = 0; stored != entries.end() && count < kMaxUpdatedAncestorCount; ++count) {
+    const etcd::Sequence sequence = stored->entry.base_sequence;
+    stored = std::ranges::find(stored + 1, entries.end(), sequence,
+                               [](const auto& other) { return other.entry.head.sequence; });
+    if (stored == entries.end()) break;
+    const auto source = session_.pin_history(batch.inode_id, sequence, contexts_.make_context());
+    if (has_error_code(source, ErrorCode::kNotFound)) break;
+    const format::Revision revision = TRY(source).inode.head.revision;
+    if (revision != stored->entry.head.revision) break;
+    const auto edits =
+        TRY(format::list_relocation_edits(trees_, revision, batch.windows, context, format::ExtentGrowth::kAllow));
+    if (edits.empty()) continue;
+    const format::Revision replacement =
+        TRY(trees_.compose(revision, edits, revision.size, upload_id, services_.make_writer(upload_id), context));
+    CHECK(replacement.data_bytes == revision.data_bytes);
+    // The replacement has only chunks of the entry itself and of the batch.
+    const Status status =
+        metadata::replace_history_revision(etcd_, *stored, replacement, *stored, *batch.pin, contexts_.make_context());
+    if (has_error_code(status, ErrorCode::kConflict)) break;
+    TRY(status);
+    replaced_count.Increment();
+  }
+  return {};
 }
 
 // A further attempt costs as much as the commits since the last one, and not as much as the batch, so it fits between

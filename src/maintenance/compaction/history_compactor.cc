@@ -51,7 +51,6 @@ bool is_branch_tip(const metadata::HistoryEntry& entry, const std::vector<Stored
 Result<CompactionOutcome> compact_entries(CompactionServices& services, metadata::InodeId id,
                                           std::vector<StoredHistoryEntry>& entries,
                                           format::DuplicateRatios& known_ratios, const ContextFactory& read_contexts) {
-  static auto& rewritten_bytes = get_counter("compaction_rewritten_bytes", "Bytes of file data that compaction copied");
   static auto& replaced_count =
       get_counter("compaction_replaced_entries", "Older history entries that compaction replaced");
   const ContextFactory& contexts = services.contexts;
@@ -79,7 +78,7 @@ Result<CompactionOutcome> compact_entries(CompactionServices& services, metadata
     } else if (!rewrite->saves_space && !is_reference_new) {
       rewriter.keep_revision(index);
     } else {
-      rewritten_bytes.Increment(rewrite->copied_bytes);
+      services.rewritten_bytes.Increment(rewrite->copied_bytes);
       const format::Revision revision =
           TRY(rewriter.apply_rewrite(index, *std::move(rewrite), reference.entry.head.revision, upload_id,
                                      services.make_writer(upload_id), services.make_data_writer(upload_id)));

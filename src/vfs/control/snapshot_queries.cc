@@ -59,7 +59,8 @@ Result<Hash> hash_extents(format::ExtentTrees& trees, const format::Revision& re
     const ByteRange remainder{merged.range.end(), revision.size - merged.range.end()};
     const auto extents = TRY(trees.find_extents(revision, remainder, context, kExtentPageSize));
     if (extents.empty()) break;
-    for (const format::Extent& extent : extents) {
+    for (format::Extent extent : extents) {
+      extent.origin = {};  // A clone drops it.
       if (format::is_continuation(merged, extent)) {
         merged.range.length += extent.range.length;
       } else {

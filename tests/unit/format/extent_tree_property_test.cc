@@ -25,7 +25,7 @@ class ExtentTreeProperty : public testing::TestWithParam<int> {
   // Maps each byte to its chunk ID and chunk offset.
   std::vector<std::pair<Hash, uint64_t>> list_byte_sources(const Revision& revision) {
     std::vector<std::pair<Hash, uint64_t>> sources(kMaxSize);
-    for (const auto& [range, chunk, chunk_offset] : model_.list_extents(revision)) {
+    for (const auto& [range, chunk, chunk_offset, origin] : model_.list_extents(revision)) {
       for (uint64_t index = 0; index < range.length; ++index) {
         sources[range.offset + index] = {chunk.key.id, chunk_offset + index};
       }

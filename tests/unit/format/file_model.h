@@ -29,7 +29,7 @@ class FileModel {
 
   ModelFile commit_edits(ModelFile file, const std::vector<RangeEdit>& edits, uint64_t size) {
     file.bytes.resize(size);
-    for (const auto& [range, chunk, chunk_offset] : edits) {
+    for (const auto& [range, chunk, chunk_offset, origin] : edits) {
       uint8_t* target = file.bytes.data() + range.offset;
       std::fill_n(target, range.length, 0);
       if (chunk) std::copy_n(chunks.get_chunk(*chunk).value().data() + chunk_offset, range.length, target);
@@ -64,7 +64,7 @@ class FileModel {
 
   std::vector<uint8_t> read_bytes(const Revision& revision) {
     std::vector<uint8_t> bytes(revision.size);
-    for (const auto& [range, chunk, chunk_offset] : list_extents(revision)) {
+    for (const auto& [range, chunk, chunk_offset, origin] : list_extents(revision)) {
       std::copy_n(chunks.get_chunk(chunk).value().data() + chunk_offset, range.length, &bytes.at(range.offset));
     }
     return bytes;

@@ -61,7 +61,7 @@ class RevisionMerge : public testing::Test {
     std::vector<MergePart> parts;
     for (const ModelFile& file : files) parts.push_back({file.revision, std::to_string(parts.size())});
     const auto read_extents = [&](std::span<const Extent> extents, uint64_t offset, MutableByteSpan output) -> Status {
-      for (const auto& [range, chunk, chunk_offset] : extents) {
+      for (const auto& [range, chunk, chunk_offset, origin] : extents) {
         read_byte_count_ += range.length;
         std::copy_n(TRY(model_.chunks.get_chunk(chunk)).data() + chunk_offset, range.length,
                     &output[range.offset - offset]);

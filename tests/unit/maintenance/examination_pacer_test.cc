@@ -38,6 +38,7 @@ TEST(ExaminationPacer, CompactorRewritesOneFragmentedWindowOfALargeTreeAfterTheM
   MemoryCluster cluster;
   const metadata::InodeId id = cluster.create_file("file");
   Compactor compactor(cluster.etcd, *cluster.session, cluster.store, cluster.contexts, format::kMaxChunkSize);
+  ASSERT_TRUE(compactor.refresh_queue());
   const auto get_head = [&] { return unwrap(cluster.names->get_inode(id, cluster.context)).head.revision; };
   const auto commit_writes = [&](const std::vector<FileWrite>& writes) {
     cluster.commit_writes(unwrap(cluster.session->pin_head(id, {}, cluster.context)), writes, kMiB);

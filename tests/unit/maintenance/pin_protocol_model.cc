@@ -198,6 +198,9 @@ class Transitions {
     add_action("compact",
                state_.compaction_source != 0 && is_current && host.is_put_acknowledged && host.has_upload_pin,
                [&](State& next) { next.files[0].head = std::exchange(next.compaction_source, 0) | host.upload; });
+    add_action("copy into an older entry",
+               state_.files[0].history != 0 && host.is_put_acknowledged && host.has_upload_pin,
+               [&](State& next) { next.files[0].history |= host.upload; });
     const bool is_reference_retained = is_retained(state_.compaction_source) || !is_enabled(Safeguard::kReferenceCheck);
     add_action("share chunks with an older entry",
                state_.compaction_source != 0 && state_.files[0].history != 0 && is_reference_retained,

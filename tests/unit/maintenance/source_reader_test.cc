@@ -60,9 +60,9 @@ class MissingSourceTest : public testing::TestWithParam<ErrorCode>, protected Me
       return make_error(GetParam(), "injected");
     };
   }
-  Result<CompactionOutcome> examine_head() {
+  Result<HeadExamination> examine_head() {
     etcd::Sequence last_branch_sequence = 0;
-    return HeadCompactor(cold_services_).compact_head(id, head, last_branch_sequence);
+    return HeadCompactor(cold_services_).examine_head(id, head, last_branch_sequence);
   }
   Result<CompactionOutcome> examine_history() {
     format::DuplicateRatios ratios;
@@ -81,7 +81,7 @@ class MissingSourceTest : public testing::TestWithParam<ErrorCode>, protected Me
 
 TEST_P(MissingSourceTest, ReplacedHeadIsExaminedAgain) {
   fail_reads([&] { overwrite_file(id, 100); });
-  EXPECT_EQ(unwrap(examine_head()), CompactionOutcome::kRewritten);
+  EXPECT_TRUE(unwrap(examine_head()).is_outdated);
 }
 
 TEST_P(MissingSourceTest, TrimmedHistoryIsExaminedAgain) {

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "maintenance/compaction/head_compactor.h"
 #include "maintenance/compaction/history_compactor.h"
 #include "maintenance/memory_cluster.h"
@@ -33,11 +35,45 @@ class ModelledFile {
     commit_writes(base, writes, size, is_draft, pattern == Pattern::kDense ? kMinCountedWriteLength : 0);
   }
 
+  CompactionOutcome compact_head() {
+    HeadCompactor compactor(cluster.services);
+    const metadata::Head head = unwrap(cluster.names->get_inode(id, cluster.context)).head;
+    const HeadExamination examination = unwrap(compactor.examine_head(id, head, last_branch_sequence_));
+    if (!examination.needs_batch()) return CompactionOutcome::kCompact;
+    return unwrap(compactor.run_batch(id, examination.branch_tip)).is_deferred ? CompactionOutcome::kDeferred
+                                                                               : CompactionOutcome::kRewritten;
+  }
+
+  // Leaves the older entries as they are, as release 0.4.0 and an interrupted batch do.
+  void merge_head_window() {
+    CompactionServices& services = cluster.services;
+    const metadata::Head head = unwrap(cluster.names->get_inode(id, cluster.context)).head;
+    const auto pin = unwrap(cluster.session->create_upload_pin(cluster.context));
+    const format::UploadId upload_id = pin->get_upload_id();
+    const auto window = unwrap(format::rewrite_window(services.trees, head.revision, {0, format::kMaxChunkSize},
+                                                      services.make_reader(cluster.contexts),
+                                                      services.make_data_writer(upload_id), cluster.context));
+    const auto edits =
+        unwrap(format::list_relocation_edits(services.trees, head.revision, {&window, 1}, cluster.context));
+    const auto merged = unwrap(services.trees.compose(head.revision, edits, head.revision.size, upload_id,
+                                                      services.make_writer(upload_id), cluster.context));
+    ASSERT_TRUE(metadata::replace_head_revision(cluster.etcd, id, head, merged, {&pin, 1}, cluster.context));
+  }
+
+  // Returns the differences of each entry from the next newer one, by its sequence.
+  std::map<etcd::Sequence, std::vector<ByteRange>> list_differences() {
+    std::map<etcd::Sequence, std::vector<ByteRange>> differences;
+    const auto history = unwrap(cluster.names->list_history(id, cluster.context));
+    for (const auto& [newer, older] : history | std::views::pairwise) {
+      differences[older.head.sequence] =
+          unwrap(cluster.services.trees.find_differences(older.head.revision, newer.head.revision, cluster.context));
+    }
+    return differences;
+  }
+
   CompactionOutcome run_compaction() {
     for (int pass = 0; pass < 50; ++pass) {
-      const metadata::Head head = unwrap(cluster.names->get_inode(id, cluster.context)).head;
-      const CompactionOutcome head_outcome =
-          unwrap(HeadCompactor(cluster.services).compact_head(id, head, last_branch_sequence_));
+      const CompactionOutcome head_outcome = compact_head();
       const auto outcome = std::max(head_outcome, unwrap(compact_history(cluster.services, id, ratios_)));
       if (outcome == CompactionOutcome::kCompact || outcome == CompactionOutcome::kDeferred) return outcome;
     }
@@ -146,13 +182,33 @@ TEST_P(StorageBound, HoldsAfterEveryCommitAndKeepsEveryRevision) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StorageBound, testing::Range(0, 30));
 
+class ChangedRanges : public testing::TestWithParam<Pattern> {};
+
+TEST_P(ChangedRanges, AreTheSameAfterEachBatch) {
+  ModelledFile file(6, 5 * kMiB);
+  ASSERT_GE(file.cluster.etcd.get_format_version(), format::kMinOriginFormatVersion);
+  int batch_count = 0;
+  for (int commit = 0; commit < kCommitCount; ++commit) {
+    file.commit_pattern(file.pin_head(), GetParam());
+    file.trim_history();
+    file.cluster.wait_for_unpinning();
+    const auto expected = file.list_differences();
+    if (file.compact_head() == CompactionOutcome::kRewritten) ++batch_count;
+    ASSERT_TRUE(file.list_differences() == expected) << "after commit " << commit;
+  }
+  EXPECT_GT(batch_count, 0);
+  file.cluster.collect_unpinned_garbage();
+  file.check_contents();
+}
+
+INSTANTIATE_TEST_SUITE_P(Patterns, ChangedRanges,
+                         testing::Values(Pattern::kScattered, Pattern::kDense, Pattern::kDeltas, Pattern::kStrided));
+
 TEST(HistoryCompaction, RemovesTheCopiesThatCompactionOfHeadsAloneLeft) {
   ModelledFile file(1, 4 * kMiB);
-  etcd::Sequence last_branch_sequence = 0;
   for (int commit = 0; commit < 8; ++commit) {
     file.commit_pattern(file.pin_head(), Pattern::kScattered);
-    const metadata::Head head = unwrap(file.cluster.names->get_inode(file.id, file.cluster.context)).head;
-    unwrap(HeadCompactor(file.cluster.services).compact_head(file.id, head, last_branch_sequence));
+    file.merge_head_window();
   }
   file.cluster.collect_unpinned_garbage();
   ASSERT_GT(file.cluster.store.count_stored_bytes(), 8 * (4 * kMiB));
