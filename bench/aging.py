@@ -1,4 +1,4 @@
-"""Ages one file with back-to-back commits, and compares cold reads of it with those of an unedited file."""
+"""Ages one file with commits. Reports what compaction copies and reads, the space, and the rate of cold reads."""
 
 import argparse
 import contextlib
@@ -24,6 +24,9 @@ def parse_arguments(argument_list: list[str]) -> argparse.Namespace:
     parser.add_argument("--workload", choices=["cycle", "tiny"], default="cycle")
     parser.add_argument("--size-mib", type=int, default=1024)
     parser.add_argument("--count", type=int, help="writes per commit (default: 3%% of the file; tiny 200000)")
+    parser.add_argument("--delta-mib", type=int, nargs=2, default=[1, 16], metavar=("MIN", "MAX"), help="of a cycle")
+    parser.add_argument("--hot-percent", type=int, default=25, help="the deltas that go to 5%% of the file")
+    parser.add_argument("--rate-mibps", type=int, default=0, help="paces the writes (default: no limit)")
     parser.add_argument("--commits", type=int, nargs="+", default=[100, 250, 500], help="when to measure")
     parser.add_argument("--settle-seconds", type=float, default=0, help="pause before each measurement")
     parser.add_argument("--read-rounds", type=int, default=3)
@@ -58,15 +61,39 @@ class AgingRun:
                 "reader_peak_mib": get_peak_memory_bytes(mount.pid) / MIB,
             }
 
+    def read_counters(self) -> dict[str, float]:
+        cluster = self.system.cluster
+        names = ["compaction_rewritten_bytes", "store_received_bytes", "mark_read_bytes", "tree_loaded_bytes"]
+        counters = {name: cluster.get_metric("maintenance-0", f"{name}_total") for name in names}
+        return counters | {"written_bytes": cluster.get_stats(self.writer.path)["uploaded_bytes"]}
+
+    def list_workload_options(self) -> list[object]:
+        arguments = self.arguments
+        options: list[object] = ["--hot-percent", arguments.hot_percent, "--rate", arguments.rate_mibps * MIB]
+        if arguments.workload == "tiny":
+            return [*options, "--count", arguments.count or 200_000]
+        min_mib, max_mib = arguments.delta_mib
+        count = arguments.count or round(arguments.size_mib * 0.03 / statistics.mean(arguments.delta_mib))
+        return [*options, "--count", count, "--min-delta", min_mib * MIB, "--max-delta", max_mib * MIB]
+
     def commit_and_measure(self, commit_count: int) -> dict[str, Any]:
-        default_count = 200_000 if self.arguments.workload == "tiny" else round(self.arguments.size_mib * 0.03 / 8.5)
-        options = ["--cycles", commit_count, "--count", self.arguments.count or default_count]
+        before = self.read_counters()
+        options = ["--cycles", commit_count, *self.list_workload_options()]
         summary = self.run_workload(self.writer, "aged", self.arguments.workload, *options)["summary"]
+        counts = {name: value - before[name] for name, value in self.read_counters().items()}
+        live_bytes = self.run_sparsefs("gc", "--config", self.system.cluster.config_path)["live_bytes"]
         extents_at_end = self.run_sparsefs("log", self.writer.path / "aged")[0]["extent_count"]
         time.sleep(self.arguments.settle_seconds)
         pairs = [(self.read_cold("aged"), self.read_cold("unedited")) for _ in range(self.arguments.read_rounds)]
         collection = self.run_sparsefs("gc", "--keep", 1, "--config", self.system.cluster.config_path)
         return {
+            "rewritten_over_written": round(counts["compaction_rewritten_bytes"] / counts["written_bytes"], 4),
+            # All that compaction receives: trees, samples, and the blocks of what it copies.
+            "received_over_written": round(
+                (counts["store_received_bytes"] - counts["mark_read_bytes"]) / counts["written_bytes"], 4
+            ),
+            "trees_over_written": round(counts["tree_loaded_bytes"] / counts["written_bytes"], 4),
+            "stored_with_history_over_size": round(live_bytes / (self.arguments.size_mib * MIB) - 1, 3),
             "cycle_seconds": summary["cycle_seconds"],
             "flush_seconds": summary["flush_seconds"],
             "writer_peak_mib": get_peak_memory_bytes(self.writer.pid) // MIB,

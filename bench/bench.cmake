@@ -6,6 +6,7 @@ foreach(name discard_fs pipeline_fs pipeline_sink)
   add_executable(${name} bench/roofline/${name}.cc)
   target_link_libraries(${name} PRIVATE roofline)
 endforeach()
+add_executable(compaction_simulator bench/compaction_simulator.cc)
 add_executable(core_rates bench/core_rates.cc src/workload/data_generator.cc)
 target_link_libraries(core_rates PRIVATE sparsefs_base)
 

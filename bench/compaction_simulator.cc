@@ -1,6 +1,6 @@
 // Ages the extent map of one file under delta cycles, and compares designs of compaction by the bytes that they rewrite
 // and store. It models no I/O, and shares no code with the product, so that it can model designs that the product
-// lacks. `python -m bench steady-state` measures the same quantities on a live cluster; see journal/compaction-cost.md.
+// lacks. `python -m bench aging` measures the same quantities on a live cluster; see journal/compaction-cost.md.
 //
 // Usage: compaction_simulator FILE_MIB DISTRIBUTION DESIGN... Without arguments it lists the names.
 #include <algorithm>
@@ -63,15 +63,14 @@ const std::map<std::string, Design> kDesigns = {
     {"none-1MiB", {.unit = Unit::kNone, .chunk_size = kMiB}},
     {"none-768KiB", {.unit = Unit::kNone, .chunk_size = 768 * kKiB, .cuts_from_delta_start = true}},
     {"chunks", {}},
-    {"chunks-3MiB", {.pack_size = 768 * kKiB, .chunk_size = 3 * kMiB, .cuts_from_delta_start = true}},
-    {"chunks-1536KiB", {.pack_size = 768 * kKiB, .chunk_size = 1536 * kKiB, .cuts_from_delta_start = true}},
     {"packed-384KiB", {.pack_size = 384 * kKiB}},
     {"packed-768KiB", {.pack_size = 768 * kKiB}},
     {"packed-4MiB", {.pack_size = 4 * kMiB}},
     {"chunk-age", {.lifetime = Lifetime::kChunkAge, .pack_size = 768 * kKiB}},
     {"region-age", {.lifetime = Lifetime::kRegionAge, .pack_size = 768 * kKiB}},
-    {"region-age-50", {Unit::kChunk, 0.50, 0.46, Lifetime::kRegionAge, 768 * kKiB}},
-    {"region-age-55", {Unit::kChunk, 0.55, 0.50, Lifetime::kRegionAge, 768 * kKiB}},
+    {"product", {Unit::kChunk, 0.50, 0.45, Lifetime::kRegionAge, 768 * kKiB}},
+    {"product-3MiB", {Unit::kChunk, 0.50, 0.45, Lifetime::kRegionAge, 768 * kKiB, 3 * kMiB}},
+    {"product-1536KiB", {Unit::kChunk, 0.50, 0.45, Lifetime::kRegionAge, 768 * kKiB, 1536 * kKiB}},
     {"region-age-75", {Unit::kChunk, 0.75, 0.70, Lifetime::kRegionAge, 768 * kKiB}},
 };
 

@@ -164,7 +164,10 @@ Status HeadCompactor::apply_windows_to_ancestors(const Batch& batch) {
   static auto& replaced_count =
       get_counter("compaction_replaced_entries", "Older history entries that compaction replaced");
   const CallContext context = contexts_.make_pass_context();
-  const format::UploadId upload_id = batch.pin->get_upload_id();
+  // The new tree nodes have a pin of their own, so that the batch does not retain those of a trimmed entry.
+  const auto node_pin = TRY(session_.create_upload_pin(contexts_.make_context()));
+  const std::array pins{batch.pin, node_pin};
+  const format::UploadId upload_id = node_pin->get_upload_id();
   auto entries = TRY(metadata::read_history(etcd_, batch.inode_id, 0, contexts_.make_context()));
   auto stored = std::ranges::find_if(entries, [](const auto& other) { return other.entry.was_head; });
   for (size_t count = 0; stored != entries.end() && count < kMaxUpdatedAncestorCount; ++count) {
@@ -184,7 +187,7 @@ Status HeadCompactor::apply_windows_to_ancestors(const Batch& batch) {
     CHECK(replacement.data_bytes == revision.data_bytes);
     // The replacement has only chunks of the entry itself and of the batch.
     const Status status =
-        metadata::replace_history_revision(etcd_, *stored, replacement, *stored, *batch.pin, contexts_.make_context());
+        metadata::replace_history_revision(etcd_, *stored, replacement, *stored, pins, contexts_.make_context());
     if (has_error_code(status, ErrorCode::kConflict)) break;
     TRY(status);
     replaced_count.Increment();

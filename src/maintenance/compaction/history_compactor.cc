@@ -82,8 +82,8 @@ Result<CompactionOutcome> compact_entries(CompactionServices& services, metadata
       const format::Revision revision =
           TRY(rewriter.apply_rewrite(index, *std::move(rewrite), reference.entry.head.revision, upload_id,
                                      services.make_writer(upload_id), services.make_data_writer(upload_id)));
-      const Status status = metadata::replace_history_revision(services.etcd, entries[index], revision, reference, *pin,
-                                                               contexts.make_context());
+      const Status status = metadata::replace_history_revision(services.etcd, entries[index], revision, reference,
+                                                               {&pin, 1}, contexts.make_context());
       // The entry was trimmed, or the head was compacted meanwhile.
       if (has_error_code(status, ErrorCode::kConflict)) return CompactionOutcome::kRewritten;
       TRY(status);

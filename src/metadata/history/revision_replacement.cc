@@ -5,9 +5,12 @@
 namespace sparsefs::metadata {
 namespace {
 
-// The first put of an upload verifies its S3 prefix, and the cluster may have left that since.
-etcd::Compare require_same_location(const UploadPin& pin) {
-  return etcd::require_unchanged_since(keys::kS3Location, pin.get_upload_id());
+void require_valid_pins(etcd::Transaction& transaction, std::span<const std::shared_ptr<UploadPin>> pins) {
+  for (const auto& pin : pins) transaction.conditions.push_back(pin->make_condition());
+  if (pins.empty()) return;
+  // The first put of an upload verifies its S3 prefix, and the cluster may have left that since.
+  const format::UploadId oldest_id = std::ranges::min(pins, {}, &UploadPin::get_upload_id)->get_upload_id();
+  transaction.conditions.push_back(etcd::require_unchanged_since(keys::kS3Location, oldest_id));
 }
 
 }  // namespace
@@ -33,11 +36,7 @@ Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& 
     etcd::Transaction transaction{
         {etcd::require_mod_revision(head_key, stored->mod_revision)},
         {etcd::Put{head_key, value}, etcd::Put{keys::format_history_entry(id, commit.commit_id), value}}};
-    for (const auto& pin : upload_pins) transaction.conditions.push_back(pin->make_condition());
-    if (!upload_pins.empty()) {
-      transaction.conditions.push_back(
-          require_same_location(*std::ranges::min(upload_pins, {}, &UploadPin::get_upload_id)));
-    }
+    require_valid_pins(transaction, upload_pins);
     if (TRY(etcd.execute(transaction, context)).succeeded) return {};
   }
   return make_error(ErrorCode::kConflict, "the head of inode {} is no longer commit {}", id, expected.sequence);
@@ -45,15 +44,15 @@ Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& 
 
 Status replace_history_revision(etcd::KeyValueStore& etcd, StoredHistoryEntry& stored,
                                 const format::Revision& replacement, const StoredHistoryEntry& reference,
-                                const UploadPin& upload_pin, const CallContext& context) {
+                                std::span<const std::shared_ptr<UploadPin>> upload_pins, const CallContext& context) {
   if (const std::optional<etcd::KeyValue> key = TRY(etcd.get(stored.key, context))) {
     CommitRecord commit = TRY(decode_commit(*key));
     commit.entry.head.revision = replacement;
     const std::string value = encode_commit(commit);
     etcd::Transaction transaction{{etcd::require_mod_revision(stored.key, stored.mod_revision),
-                                   etcd::require_mod_revision(reference.key, reference.mod_revision),
-                                   upload_pin.make_condition(), require_same_location(upload_pin)},
+                                   etcd::require_mod_revision(reference.key, reference.mod_revision)},
                                   {etcd::Put{stored.key, value}}};
+    require_valid_pins(transaction, upload_pins);
     const auto current = transaction.add_get({stored.key}, etcd::Branch::kBoth);
     const auto result = TRY(etcd.execute(transaction, context));
     if (const etcd::KeyValue* replaced = result.find_key(current); replaced != nullptr && replaced->value == value) {

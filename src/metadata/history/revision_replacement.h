@@ -13,10 +13,10 @@ Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& 
                              std::span<const std::shared_ptr<UploadPin>> upload_pins, const CallContext& context);
 
 // Replaces the revision of an entry that is not the head by `replacement`, which has the same bytes, and updates
-// `stored`. `replacement` may reference the chunks of both entries and of `upload_pin`. They need no other pin, because
-// it fails with kConflict unless both entries are unchanged.
+// `stored`. `replacement` may reference the chunks of both entries and of `upload_pins`. They need no other pin,
+// because it fails with kConflict unless both entries are unchanged.
 Status replace_history_revision(etcd::KeyValueStore& etcd, StoredHistoryEntry& stored,
                                 const format::Revision& replacement, const StoredHistoryEntry& reference,
-                                const UploadPin& upload_pin, const CallContext& context);
+                                std::span<const std::shared_ptr<UploadPin>> upload_pins, const CallContext& context);
 
 }  // namespace sparsefs::metadata

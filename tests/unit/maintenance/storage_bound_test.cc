@@ -251,7 +251,7 @@ TEST(HistoryCompaction, ReplacesNoEntryWhoseReferenceWasTrimmedOrReplacedMeanwhi
   ASSERT_TRUE(metadata::replace_head_revision(cluster.etcd, file.id, entries[0].entry.head,
                                               entries[1].entry.head.revision, {&pin, 1}, cluster.context));
   EXPECT_ERROR(metadata::replace_history_revision(cluster.etcd, entries[1], entries[0].entry.head.revision, entries[0],
-                                                  *pin, cluster.context),
+                                                  {&pin, 1}, cluster.context),
                kConflict);
 }
 
