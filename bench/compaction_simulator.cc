@@ -302,13 +302,14 @@ void simulate_design(int64_t size, const std::string& distribution_name, const s
 int main(int argument_count, char** argument_values) {
   const std::vector<std::string> arguments(argument_values + 1, argument_values + argument_count);
   const auto is_design = [](const std::string& name) { return kDesigns.contains(name); };
-  if (arguments.size() < 3 || std::atoll(arguments[0].c_str()) < 64 || !kDistributions.contains(arguments[1]) ||
+  const int64_t file_mib = arguments.empty() ? 0 : std::strtoll(arguments[0].c_str(), nullptr, 10);
+  if (arguments.size() < 3 || file_mib < 64 || !kDistributions.contains(arguments[1]) ||
       !std::ranges::all_of(arguments | std::views::drop(2), is_design)) {
     std::println(stderr, "usage: compaction_simulator FILE_MIB DISTRIBUTION DESIGN...; FILE_MIB is at least 64");
     for (const std::string& name : kDistributions | std::views::keys) std::println(stderr, "distribution {}", name);
     for (const std::string& name : kDesigns | std::views::keys) std::println(stderr, "design {}", name);
     return 2;
   }
-  const int64_t size = std::atoll(arguments[0].c_str()) * kMiB / kWindowSize * kWindowSize;
+  const int64_t size = file_mib * kMiB / kWindowSize * kWindowSize;
   for (const std::string& name : arguments | std::views::drop(2)) simulate_design(size, arguments[1], name);
 }
