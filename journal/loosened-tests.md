@@ -159,7 +159,7 @@ The fragment total in `IdleRepairPass`, which 0.3.0 did not check, may now fall.
 
 ## Release 0.5.0
 
-Language models that had not changed these tests found them less strict than before. None has been replaced yet.
+Language models that had not changed these tests found them less strict than before.
 
 | Test | Change |
 |---|---|
@@ -168,8 +168,7 @@ Language models that had not changed these tests found them less strict than bef
 | Three LMDB tests; two range tests | They run only with `locks=lmdb`, or on SQLite's bytes |
 | `lock_reclaim_test.cc` | Its loss of etcd keeps the revocations, as the log does |
 | Two expected failures for the key of a discard | They are no longer strict, since the key is now retried |
-| `test_sync_after_close_never_publishes_over_a_later_commit`; the fixture of `ClosedFilePublisherTest` | They lost the check of the head through another mount, and of one stored draft |
-| `test_closed_file_outlasts_an_outage_shorter_than_the_io_timeout` | It covers only a mapping |
+| The fixture of `ClosedFilePublisherTest` | It lost the check of one stored draft |
 | The checker's `job_files.py` and `policies.py` | `EIO` on a file of size 0 counts as empty, and the synced record is eight zero bytes, as a hole is |
 | The checker's analysis | Around a recovery of etcd, it excuses updates that were visible but not confirmed. Its last such change has no review |
 | About 24 tests of S3 prefixes, catalogs and deletions | They run only at format 4. A wrong or outdated prefix has no test at format 5 |
@@ -177,3 +176,11 @@ Language models that had not changed these tests found them less strict than bef
 | `test_forced_removal_leaves_the_reserve` | This expected failure is deleted, since a rebuild may use all space |
 
 Two changes have no review: `test_policies_hold_across_a_handover`, and `test_unsearchable_root.py`, which replaces two tests.
+
+These have no review either:
+
+| Test | Change |
+|---|---|
+| `test_sync_after_close_never_publishes_over_a_later_commit`, `test_closed_file_outlasts_an_outage_shorter_than_the_io_timeout` | They check the head through another mount, and a plain `write`, again |
+| `test_edit_makes_one_synced_revision_of_the_same_file` | It no longer expects a `chmod` of the working copy to be dropped |
+| `test_close_publishes_a_repeated_or_continued_save` | Its edit in place, which expected the old head, is now `test_first_save_that_lacks_a_closed_edit_is_not_read` |

@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import h5py
 import pytest
@@ -230,10 +231,14 @@ def test_closed_file_outlasts_an_outage_shorter_than_the_io_timeout(testbed):
     with (testbed.local / "run/tmp").open("w+b") as file:
         file.truncate(8)
         mapping = Mapping(file.fileno(), 8)
-    with testbed.stall_store("puts"):
-        with mapping:
-            mapping.store(0, b"complete")
-        time.sleep(65)  # Any other draft has 60 seconds.
+    with ThreadPoolExecutor() as pool:
+        with testbed.stall_store("puts"):
+            with mapping:
+                mapping.store(0, b"complete")
+            save = pool.submit((testbed.local / "run/written").write_bytes, b"complete")
+            time.sleep(65)  # Any other draft has 60 seconds.
+        save.result()
+    testbed.assert_head(b"complete", "run/written")
     testbed.assert_head(b"complete", publish_file(testbed.local, "rename"))
 
 

@@ -212,6 +212,9 @@ def test_sync_after_close_never_publishes_over_a_later_commit(testbed):
     set_policy(testbed, "commit=fsync")
     write_unpublished_file(testbed.local / "model", b"half")
     wait_until(lambda: (testbed.local / "model").stat().st_size == 0, "the discard")
+    wait_until(testbed.get_log, "the draft")
+    assert (testbed.cold / "model").stat().st_size == 0
+    assert not any(entry["was_head"] for entry in testbed.get_log())
     write_synced_file(testbed.remote / "model", b"complete")
     with expect_errno(errno.EIO):
         sync_path(testbed.local / "model")
