@@ -1,10 +1,14 @@
 """A write in place, or under a lock, and an edit of the same path never both succeed with one of them lost."""
 
+import contextlib
 import errno
 import fcntl
+import itertools
 import os
+import random
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -144,3 +148,31 @@ def test_lock_through_a_handle_from_before_the_edit_sees_it(testbed, host_name):
         write_at(copy, 0, b"new")
     holder.run_statements("fcntl.flock(fd, fcntl.LOCK_EX); os.pwrite(fd, b'new', 4); os.close(fd)")
     testbed.assert_head(b"new new")
+
+
+def test_edits_of_a_directory_lose_no_confirmed_file_of_another_host(testbed):
+    write_tree(testbed.local / "tree", {**SHARDS, "tail/log": b""})
+    confirmed_names, stop_event = [], threading.Event()
+
+    def save_files():
+        for index in itertools.count():
+            # The pauses grow, so that edits succeed on a slow machine too.
+            if stop_event.wait(random.expovariate(1) * (1 + len(confirmed_names) // 15) ** 2):
+                return
+            if get_errno((testbed.remote / f"tree/tail/{index}").write_bytes, b"saved") == 0:
+                confirmed_names.append(f"tail/{index}")
+
+    edit_count = 0
+    with ThreadPoolExecutor() as pool:
+        saves = pool.submit(save_files)
+        try:
+            while (edit_count < 3 or len(confirmed_names) < 15) and not saves.done():
+                with contextlib.suppress(sparsefs.ConflictError):
+                    with sparsefs.edit(testbed.local / "tree"):
+                        pass
+                    edit_count += 1
+        finally:
+            stop_event.set()
+    saves.result()
+    files = read_tree(testbed.cold / "tree")
+    assert {name: files.get(name) for name in confirmed_names} == dict.fromkeys(confirmed_names, b"saved")
