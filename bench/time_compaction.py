@@ -12,7 +12,7 @@ from typing import Any
 
 from harness.cluster import BINARY, Cluster
 from harness.network_cluster import NetworkCluster
-from harness.processes import wait_until
+from harness.processes import get_cpu_seconds, wait_until
 
 MIB = 1 << 20
 COMMAND_TIMEOUT_SECONDS = 900
@@ -25,7 +25,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, default=Path("/dev/shm"), help="where the cluster is created")
     parser.add_argument("--process-counts", type=int, nargs="+", default=[1, 4], help="backlog")
     parser.add_argument("--file-count", type=int, default=96, help="backlog")
-    parser.add_argument("--link-mbit", type=int, default=200, help="backlog: the link of each maintenance process")
+    parser.add_argument(
+        "--link-mbit", type=int, default=200, help="backlog: the link of each maintenance process, or 0"
+    )
     parser.add_argument("--extent-count", type=int, default=1_300_000, help="fsync")
     parser.add_argument("--rounds", type=int, default=3, help="fsync")
     return parser.parse_args()
@@ -62,10 +64,15 @@ def time_backlog(arguments: argparse.Namespace, directory: Path, process_count: 
             lambda: sum(read_metrics("replaced_heads")) >= len(paths), "the backlog", COMMAND_TIMEOUT_SECONDS, 0.1
         )
         seconds, rewritten_bytes = time.monotonic() - start, read_metrics("rewritten_bytes")
+        cpu_seconds = sum(get_cpu_seconds(cluster.processes[name].pid) for name in names)
         cluster.run_with_config("gc")
         for path in paths[:: len(paths) // 8 + 1]:
             cluster.run("bench", reader, "--file", path.name, "--workload", "verify")
-    return {"seconds": round(seconds, 1), "rewritten_mib": [round(count / MIB) for count in rewritten_bytes]}
+    return {
+        "seconds": round(seconds, 1),
+        "cpu_seconds": round(cpu_seconds, 1),
+        "rewritten_mib": [round(count / MIB) for count in rewritten_bytes],
+    }
 
 
 def time_fsyncs(arguments: argparse.Namespace, directory: Path) -> None:

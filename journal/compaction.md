@@ -1,5 +1,7 @@
 # Compaction
 
+The choice of what to rewrite has since been replaced; see [what compaction copies](compaction-cost.md).
+
 All live figures are from `bench/aging.py`: a 1 GiB file, one copy on tmpfs, two retained revisions, on a shared 32-core
 machine with a load of 35 to 115. Read ratios compare cold reads of the aged file and of an unedited one, alternately.
 They are noisy: two files with the same layout gave 0.62 to 1.12.

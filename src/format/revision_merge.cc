@@ -37,7 +37,7 @@ struct Overlap {
 
 RangeEdit clip_edit(const RangeEdit& edit, ByteRange range) {
   if (!edit.chunk) return {range};
-  return {range, edit.chunk, static_cast<uint32_t>(edit.chunk_offset + range.offset - edit.range.offset)};
+  return {range, edit.chunk, static_cast<uint32_t>(edit.chunk_offset + range.offset - edit.range.offset), edit.origin};
 }
 
 Status check_edit_count(size_t count) {
