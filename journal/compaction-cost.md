@@ -47,13 +47,14 @@ and copies only those bytes.
 | Rewritten over written | Log-uniform 1-16 | 4 | Uniform 1-4 | 1 |
 |---|---|---|---|---|
 | 0.4.0: simulated; live | 0.067; 0.05 | 0.30; 0.34 | 0.50; 0.52 | 0.90; 0.89 |
-| Now: simulated; live | | 0.013; @LIVE4@ | 0.028; @LIVE14@ | 0.056; 0.071 to 0.076 |
+| Now: simulated; live | | 0.013; 0.012 | 0.028; 0.032 | 0.056; 0.071 to 0.076 |
 
 The live figures of today are from `python -m bench aging --size-mib 1024 --hot-percent 0 --delta-mib 1 1 --commits 70 140 210 --rate-mibps 100` with
 `maintenance.interval=100ms`, on a loaded machine. With history the file stored 1.67, 1.72 and 1.71 times its size at those commits. The simulator lacks the chunks in which a
 mount packs short runs, which may explain its lower figure. The product's planner on an 800 GiB tree without data (`ScaleBenchmark.CompactionUnderSmallDeltas`) gave 0.051.
 
-**The price** is the extent count: 1.7 million for 800 GiB, where windows gave 0.7 if they kept up. @READS@
+**The price** is the extent count: 1.7 million for 800 GiB, where windows gave 0.7 if they kept up. One cold stream then read at 0.60 to 0.95 of an unedited file's rate (median 0.67 of nine), against
+0.62 to 1.53 (median 0.91) with windows, on a loaded machine.
 A decoded tree of that size takes 165 MB, so the mount's tree cache grew from 128 to 384 MiB.
 
 ## Differences between revisions
@@ -74,14 +75,23 @@ ancestors, and to a commit that missed it until the batch is applied again.
 
 A writer composed its tree, compared it with the base, and composed again on the compacted base. Now the first fold starts from the compacted base, whose
 leaves are prefetched during the writes. The old path remains for a compaction that lands later, if the tree is small or the host has just undone one.
-Leaves are also encoded in parallel: @COMPOSE@
 
-@FSYNC@
+`python -m bench.time_compaction fsync` has 1.3 million extents in an open file. Three rounds each, on a loaded machine:
+
+| | fsync after a commit, s | After a compaction, s | Downloaded in that cycle, MiB |
+|---|---|---|---|
+| 0.4.0 | 0.88 to 1.02 | 2.81 to 3.52 | 69 to 73 |
+| Now, with parallel encoding | 0.39 to 0.79 | 0.25 to 0.47 | 3 to 16 |
+| Now | 0.26 to 0.33 | 0.32 to 0.40 | 4 to 16 |
+
+Commit 16103f8e also encoded the leaves in parallel. For 1.7 million extents that cut the composing thread's CPU time from 190 to 60 ms, but the elapsed time was 160 to 550 ms against
+170 to 230, since it waits for the slowest of 17 threads on busy cores. It was removed. It should gain on idle cores, which was not measured.
 
 ## Examination
 
 Samples of history were read as one span per chunk, 64 for each commit. Now each reads one block, there is one per 32 MiB and at least four, and origins need
-none. The history of a file that is still being committed is not examined at all below twice the head's size, since its copies expire within eight commits. @EXAM@
+none. The history of a file that is still being committed is not examined at all below twice the head's size, since its copies expire within eight commits. With deltas of 1 to 16 MiB in a
+1 GiB file, compaction received 0.09 and 0.13% of the bytes written, where 0.4.0 received 31 and 119% and copied 1%. With 1 MiB deltas the trees are 0.3%.
 With four samples, a pair that is half duplicate is missed once in 16 times. Only an interrupted merge or release 0.4.0 leaves such a pair.
 
 ## Several processes
@@ -90,10 +100,11 @@ Ownership by rendezvous hashing needs no request, but the shares are uneven, and
 state then stays in one process, and batches go through a queue in etcd. A batch is planned twice, which is small beside its copies. Neither mechanism is needed for safety:
 a replacement is conditional on the head and on the pins, as before.
 
-`python -m bench.time_compaction backlog`, with a link of 200 Mbit/s for each process, on a loaded machine: @BACKLOG@
+`python -m bench.time_compaction backlog`, with a link of 200 Mbit/s for each process, on a loaded machine: 48 files took one process 63.8, 63.3 and 61.8 s,
+and four 17.3, 18.0 and 17.1 s, which is 3.5 to 3.7 times as fast. Without a link limit, one copied 1.3 GiB of such small files in 9.8 s and 7.5 CPU-seconds.
 
 ## What stands in the way
 
 - Every process still marks the whole filesystem, so adding processes multiplies that work. The compactor learns the stored bytes of its files from its own marks.
 - One file has one batch at a time.
-- A cycle rewrites every leaf of its tree, 75 MiB for 1.7 million extents, and one thread still merges them with the edits.
+- A cycle rewrites every leaf of its tree, 75 MiB for 1.7 million extents, on one thread, in about 0.2 s.

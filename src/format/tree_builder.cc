@@ -1,15 +1,11 @@
 #include "format/tree_builder.h"
 
-#include <ranges>
-
 #include "base/metrics.h"
 
 namespace sparsefs::format {
 namespace {
 
 constexpr size_t kMaxUnwrittenNodes = 1024;
-// A full leaf takes about 0.1 ms, so a small commit encodes on its own thread.
-constexpr size_t kNodesPerEncodingThread = 16;
 
 template <typename Entry>
 std::vector<Entry> take_prefix(std::vector<Entry>& entries, size_t count) {
@@ -66,36 +62,18 @@ size_t TreeBuilder::count_buffered_entries(size_t height) const {
 }
 
 Status TreeBuilder::emit_node(size_t height, size_t count) {
-  if (unwritten_nodes_.size() >= kMaxUnwrittenNodes) TRY(write_nodes());
   TreeNode entries;
   if (height == 0) {
     entries.extents = take_prefix(extents_, count);
   } else {
-    TRY(encode_nodes());
     entries.children = take_prefix(subtrees_by_height_[height - 1], count);
   }
-  const auto& node = unencoded_nodes_.emplace_back(std::make_shared<const CachedTreeNode>(std::move(entries)));
-  TRY(append_child({node->summary}));
-  return unencoded_nodes_.size() < kNodeBatchSize ? Status() : encode_nodes();
-}
-
-Status TreeBuilder::encode_nodes() {
-  std::vector<std::optional<VerifiedBlocks>> chunks(unencoded_nodes_.size());
-  TRY(pool_.run_parallel(chunks.size(), 1 + chunks.size() / kNodesPerEncodingThread, [&](size_t index) {
-    chunks[index] = VerifiedBlocks::create_chunk(encode_node(*unencoded_nodes_[index]));
-    return Status();
-  }));
-  for (auto&& [node, chunk] : std::views::zip(unencoded_nodes_, chunks)) {
-    std::vector<Subtree>& siblings = subtrees_by_height_[node->summary.height];
-    Subtree& subtree = *std::ranges::lower_bound(siblings, node->summary.range.offset, {},
-                                                 [](const Subtree& sibling) { return sibling.range.offset; });
-    CHECK(subtree.node.length == 0);
-    subtree.node = {{upload_id_, chunk->chunk_id()}, static_cast<uint32_t>(chunk->data().size())};
-    cache_.insert(subtree.node.key, node);
-    unwritten_nodes_.push_back(*std::move(chunk));
-  }
-  unencoded_nodes_.clear();
-  return {};
+  const auto node = std::make_shared<const CachedTreeNode>(std::move(entries));
+  const VerifiedBlocks& chunk = unwritten_nodes_.emplace_back(VerifiedBlocks::create_chunk(encode_node(*node)));
+  const Subtree subtree{node->summary, {{upload_id_, chunk.chunk_id()}, static_cast<uint32_t>(chunk.data().size())}};
+  cache_.insert(subtree.node.key, node);
+  if (unwritten_nodes_.size() >= kMaxUnwrittenNodes) TRY(write_nodes());
+  return append_child(subtree);
 }
 
 Status TreeBuilder::emit_buffered_nodes(size_t height) {
@@ -114,7 +92,6 @@ Result<std::optional<Subtree>> TreeBuilder::emit_root() {
     }
     // Only a reused subtree from the old right edge can have a single child. A new root is not read back: it may have
     // left the cache, and is not yet in the store.
-    TRY(encode_nodes());
     Subtree root = subtrees_by_height_[height].front();
     while (root.height > 0 && unwritten_nodes_.empty()) {
       const TreeNodePointer node = TRY(cache_.load_child(root, context_));

@@ -7,8 +7,8 @@
 namespace sparsefs::format {
 
 // Builds a balanced tree from extents and whole existing subtrees, appended in offset order. It buffers at most two
-// nodes' entries per level, and one batch of finished nodes. Every node off the tree's right edge has at least a
-// quarter of `max_entries`, provided that nothing is appended after a subtree from the right edge of another tree.
+// nodes' entries per level. Every node off the tree's right edge has at least a quarter of `max_entries`, provided
+// that nothing is appended after a subtree from the right edge of another tree.
 class TreeBuilder {
  public:
   TreeBuilder(TreeNodeCache& cache, ThreadPool& pool, size_t max_entries, UploadId upload_id,
@@ -34,8 +34,6 @@ class TreeBuilder {
   size_t count_buffered_entries(size_t height) const;
   // Makes one node of `height` from the first `count` buffered entries.
   Status emit_node(size_t height, size_t count);
-  // Encodes and hashes the emitted nodes in parallel, and completes their entries in `subtrees_by_height_`.
-  Status encode_nodes();
   Status emit_buffered_nodes(size_t height);
   Result<std::optional<Subtree>> emit_root();
   Status write_nodes();
@@ -49,7 +47,6 @@ class TreeBuilder {
   // Entries of a greater height precede those of a lesser one in the file; `extents_` come last.
   std::vector<Extent> extents_;
   std::array<std::vector<Subtree>, kMaxTreeHeight + 1> subtrees_by_height_;
-  std::vector<TreeNodePointer> unencoded_nodes_;  // Their entries have no reference yet.
   std::vector<VerifiedBlocks> unwritten_nodes_;
 };
 
