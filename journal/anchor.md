@@ -30,11 +30,32 @@ None of the rejected options was built; the reasons are arguments.
   written after the slot, tells them apart at no cost before the reply.
 - **Maintenance moves the members,** since it knows m and the timeout for dead nodes. A down rack is left only after that timeout:
   leaving it at once would put a majority in another rack during every short outage.
-- **Even numbers.** With plain majorities, the documented replacement of a disk would stop a cluster of two nodes for good. So once a
-  member is known to be lost, half suffice for a seal. Two such halves cannot both vote, since each was found dead before the other began.
+- **Even numbers.** With plain majorities, the documented replacement of a disk would stop a cluster of two nodes for good. So
+  [half can seal](#when-half-of-the-members-are-down).
 - **An erased majority.** At first only a command replaced it. Two existing tests that erase most disks then hung, where the previous
   release healed itself. The anchor cannot decide this alone, since the surviving value may be the only copy of the metadata. So it
   reports the loss once every node answers, and the log writer replaces it if etcd has the survivor's last record.
+
+## When half of the members are down
+
+Release 0.4.0 committed with two of four nodes down, or one of two racks. No rule among the store nodes alone can: each half would have
+to proceed without the other, and so both would during a partition. Something outside the two halves has to choose one.
+
+| Option | Verdict |
+|---|---|
+| Three members on four nodes, or a half with a fixed first member wins | Survives three of the six pairs, and one of the two racks |
+| The three metadata machines as further members | A majority of seven can be one store node and those three, and the log exists to survive their loss. After it, a recovery would need all four store nodes |
+| One metadata machine as a member | It may stand in the rack that fails. Its disk is also the one that is expected to come back old |
+| **etcd grants one half the right to seal** | Built. Ordinary updates keep their majority and never ask etcd. Commits need etcd anyway, so it is available whenever the old release would have committed |
+
+A half meets every majority, so the only conflict is between two disjoint halves. Maintenance records the half in etcd, unless a disjoint one is
+there, and then moves the anchor to the nodes that work. Two racks get an even number of members, so that either is a half.
+
+The earlier rule, that any half suffices once a member is erased, is unsafe beside this one: the erased member may have been in the granted half. It now
+needs a grant too. An etcd that has lost its data must not grant a second time, so a configuration is registered while its majority works, and only a
+registered one gets a grant, unless the whole other half is lost for good.
+
+The cost is a pause of about 5 s and a running maintenance process. The safety of this one step depends on etcd: see [below](#what-remains).
 
 ## The model
 
@@ -51,7 +72,7 @@ appears, and that a new client finishes if a majority answers. Creation, forced 
 | An old copy, without and with a change | 0.8 and 15.2 million |
 | 100,000 random walks with seven nodes, four clients and every fault | 32.7 million steps |
 
-None has a violation. Each of 13 safeguards, when removed, gives a violation in the unit tests. Eight edits of the source were also tried. Seven were
+None has a violation. Two competing halves of four members were added later. Each of 13 safeguards, when removed, gives a violation in the unit tests. Eight edits of the source were also tried. Seven were
 found at once; counting a node that is no member was not, because the model sent no request to an erased node. It does now.
 
 The model found three faults in the handling of an old copy of a disk, which had looked obvious:
@@ -66,7 +87,9 @@ The model found three faults in the handling of an old copy of a disk, which had
 
 - An old copy is trusted after 3 s if too few members answer. Waiting for ever would stop all commits whenever a node restarts while m are
   dead. The model also assumes that no round spans the exchange of the disk.
-- Fewer than 2m+1 nodes, or two racks, cannot keep a majority through every loss that the chunks survive.
+- Two racks of which one has fewer than m+1 nodes, or three of five nodes down, stop commits although two copies could be written.
+- Suppose that one half has taken over and then goes down, the other returns without meeting it, and every etcd member starts from a copy of its disk from
+  before the grant. The second half then gets a grant too, and lacks the first one's commits. This is the case of the old copy, with etcd as the acceptor.
 - After a forced re-creation, a returning old majority that reaches no other node serves its old value.
 
 ## In a bucket

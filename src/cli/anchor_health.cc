@@ -3,6 +3,7 @@
 #include <spdlog/fmt/ranges.h>
 
 #include "etcd/log_record.h"
+#include "store/anchor/member_selection.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -36,7 +37,7 @@ void check_anchor(const config::Config& config, const Connection& connection, co
         health.error().message));
     return;
   }
-  const size_t tolerated_count = (health->member_names.size() - 1) / 2;
+  const size_t tolerated_count = store::count_tolerated_failures(health->member_names.size());
   report.details["anchor"] = {{"members", health->member_names},
                               {"tolerated_failure_count", tolerated_count},
                               {"is_fully_redundant", health->problems.empty()}};
@@ -46,7 +47,7 @@ void check_anchor(const config::Config& config, const Connection& connection, co
   if (health->can_survive_rack_loss || !report.details.value("has_enough_racks", false)) return;
   report.details["has_enough_racks"] = false;
   if (tolerated_count > 0) {
-    report.summary.emplace_back("Racks: one holds half of the anchor or more. Take down nodes, not racks or machines.");
+    report.summary.emplace_back("Racks: one holds most of the anchor. Take down nodes, not racks or machines.");
   }
 }
 

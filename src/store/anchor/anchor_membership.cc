@@ -32,11 +32,18 @@ std::string describe_member_failure(const AnchorMember& member, std::span<const 
   return target->reply->id == member.id ? "" : kReplacedDisk;
 }
 
+std::set<AcceptorId> list_working_ids(const AnchorMembers& members, std::span<const Target> targets) {
+  std::set<AcceptorId> ids;
+  for (const AnchorMember& member : members) {
+    if (describe_member_failure(member, targets).empty()) ids.insert(member.id);
+  }
+  return ids;
+}
+
 void export_metrics(const AnchorMembers& members, std::span<const Target> targets) {
-  const auto is_working = [&](const AnchorMember& member) { return describe_member_failure(member, targets).empty(); };
   get_gauge("anchor_members", "Store nodes that hold the anchor").Set(members.size());
   get_gauge("anchor_working_members", "Members of the anchor that can vote")
-      .Set(std::ranges::count_if(members, is_working));
+      .Set(list_working_ids(members, targets).size());
 }
 
 }  // namespace
@@ -93,13 +100,10 @@ Status AnchorMembership::update_members(Duration dead_node_timeout, const CallCo
     return make_error(ErrorCode::kUnavailable, "another process keeps changing the anchor's members");
   }
   export_metrics(vote->members, targets);
-  const auto seal_configuration = [&](const AnchorMembers& next_members) {
-    const bool has_lost_member = std::ranges::any_of(vote->members, [&](const AnchorMember& member) {
-      return member.name == lost_name || describe_member_failure(member, targets) == kReplacedDisk;
-    });
-    return client_.run_operation(SealOperation{vote->configuration, next_members, has_lost_member}, context);
-  };
-  if (!vote->next_members.empty()) return seal_configuration(vote->next_members).transform([](const auto& /*vote*/) {});
+  if (!vote->next_members.empty()) {
+    TRY(seal_configuration(*vote, vote->next_members, targets, lost_name, context));
+    return {};
+  }
   std::vector<MemberCandidate> candidates = list_candidates(targets, vote->members);
   // Each repetition has one working candidate less.
   for (;;) {
@@ -113,13 +117,38 @@ Status AnchorMembership::update_members(Duration dead_node_timeout, const CallCo
       if (std::ranges::contains(failed_names, candidate.node.name)) candidate.node.id = 0;
     }
     if (!failed_names.empty()) continue;
-    const VotePointer result = TRY(seal_configuration(selected));
+    const VotePointer result = TRY(seal_configuration(*vote, selected, targets, lost_name, context));
     changes.Increment();
     spdlog::info("the anchor moved from {} to {}", format_names(vote->members), format_names(result->members));
     break;
   }
   update_outdated_nodes(targets, context);
+  register_configuration(targets, context);
   return {};
+}
+
+Result<VotePointer> AnchorMembership::seal_configuration(const Vote& vote, const AnchorMembers& next_members,
+                                                         const Targets& targets, std::string_view lost_name,
+                                                         const CallContext& context) {
+  SealOperation seal{vote.configuration, next_members};
+  const std::set<AcceptorId> working_ids = list_working_ids(vote.members, targets);
+  if (tie_breaker_ != nullptr && 2 * working_ids.size() == vote.members.size()) {
+    const bool is_other_half_lost = std::ranges::all_of(vote.members, [&](const AnchorMember& member) {
+      return working_ids.contains(member.id) || member.name == lost_name ||
+             describe_member_failure(member, targets) == kReplacedDisk;
+    });
+    TRY(tie_breaker_->grant_half(vote.configuration, working_ids, is_other_half_lost, context));
+    seal.granted_half = working_ids;
+  }
+  return client_.run_operation(std::move(seal), context);
+}
+
+// The next call repeats it after a failure, or after etcd has lost its data.
+void AnchorMembership::register_configuration(const Targets& targets, const CallContext& context) {
+  const Vote& vote = *client_.get_newest_vote();
+  if (tie_breaker_ == nullptr || vote.members.size() % 2 == 1) return;
+  if (list_working_ids(vote.members, targets).size() < compute_majority(vote.members.size())) return;
+  std::ignore = tie_breaker_->register_configuration(vote.configuration, context.with_timeout(kNodeTimeout));
 }
 
 AnchorHealth AnchorMembership::check_members(const AnchorMembers& members, const CallContext& context) {

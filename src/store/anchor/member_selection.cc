@@ -1,5 +1,7 @@
 #include "store/anchor/member_selection.h"
 
+#include <map>
+
 #include "store/anchor/paxos_codec.h"
 #include "store/policy/placement.h"
 
@@ -62,32 +64,52 @@ AnchorMembers select_with_timeout(const AnchorMembers& members, std::span<const 
     selected = std::move(next);
   }
   // Dropping a member from an odd number tolerates no more failures, and it may return.
-  take_spread_nodes(members, std::max(kMinMemberCount, selected.size() | 1), std::move(dead_members), selected);
+  take_spread_nodes(members, std::clamp(selected.size() | 1, kMinMemberCount, target_count), std::move(dead_members),
+                    selected);
   std::ranges::sort(selected, {}, &AnchorMember::name);
   return selected;
+}
+
+size_t count_working_members(const AnchorMembers& members, std::span<const MemberCandidate> candidates) {
+  return std::ranges::count_if(members, [&](const AnchorMember& member) {
+    return std::ranges::contains(candidates, member.id, [](const MemberCandidate& other) { return other.node.id; });
+  });
+}
+
+// A lower m never shrinks the anchor, or processes with different settings would undo each other's changes.
+size_t compute_target_count(size_t member_count, std::span<const MemberCandidate> candidates, size_t parity_count) {
+  const size_t min_count = std::max({kMinMemberCount, 2 * parity_count + 1, member_count});
+  std::map<std::string, size_t> rack_sizes;
+  for (const MemberCandidate& candidate : candidates) ++rack_sizes[candidate.node.rack];
+  // One of two racks has a majority of any odd number.
+  const size_t half_count = (min_count + 1) / 2;
+  const bool has_two_halves = rack_sizes.size() == 2 && std::ranges::all_of(rack_sizes, [&](const auto& rack) {
+                                return !rack.first.empty() && rack.second >= half_count;
+                              });
+  return std::min(kMaxAnchorMemberCount, has_two_halves ? 2 * half_count : min_count | 1);
 }
 
 }  // namespace
 
 AnchorMembers select_members(const AnchorMembers& members, std::span<const MemberCandidate> candidates,
                              size_t parity_count, Duration dead_node_timeout) {
-  // A lower m never shrinks the anchor, or processes with different settings would undo each other's changes.
-  const size_t target_count =
-      std::min(kMaxAnchorMemberCount, std::max({kMinMemberCount, 2 * parity_count + 1, members.size() | 1}));
+  const size_t target_count = compute_target_count(members.size(), candidates, parity_count);
   AnchorMembers selected =
       select_with_timeout(members, candidates, target_count, std::min(kMemberReplacementDelay, dead_node_timeout));
-  if (selected.size() < members.size() || (can_survive_rack_loss(members) && !can_survive_rack_loss(selected))) {
+  const bool is_weaker =
+      selected.size() < members.size() || (can_survive_rack_loss(members) && !can_survive_rack_loss(selected));
+  if (is_weaker && count_working_members(members, candidates) >= compute_majority(members.size())) {
     selected = select_with_timeout(members, candidates, target_count, dead_node_timeout);
   }
-  const size_t working_count = std::ranges::count_if(selected, [&](const AnchorMember& member) {
-    return std::ranges::contains(candidates, member, &MemberCandidate::node);
-  });
-  return working_count >= compute_majority(selected.size()) ? selected : members;
+  return count_working_members(selected, candidates) >= compute_majority(selected.size()) ? selected : members;
 }
+
+// A half moves the anchor to at least three nodes, of which it must be a majority.
+size_t count_tolerated_failures(size_t member_count) { return member_count < kMinMemberCount ? 0 : member_count / 2; }
 
 bool can_survive_rack_loss(const AnchorMembers& members) {
   return std::ranges::all_of(members, [&](const AnchorMember& member) {
-    return members.size() - std::max<size_t>(1, count_in_rack(members, member)) >= compute_majority(members.size());
+    return std::max<size_t>(1, count_in_rack(members, member)) <= count_tolerated_failures(members.size());
   });
 }
 

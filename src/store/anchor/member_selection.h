@@ -15,13 +15,17 @@ struct MemberCandidate {
   Duration down_duration{};
 };
 
-// Returns 2m+1 nodes, at least three, or all if there are fewer; spread over racks and then over machines. It keeps as
-// many of `members` as that allows, and returns them unchanged unless a majority of the result works. A change that
-// leaves fewer members, or lets one rack hold too many, waits until the nodes have been down for `dead_node_timeout`.
+// Returns 2m+1 nodes, at least three, or all if there are fewer; spread over racks and then over machines. Two racks
+// get m+1 each if they have them. It keeps as many of `members` as that allows, and returns them unchanged unless a
+// majority of the result works. While a majority of `members` works, a change that leaves fewer, or lets one rack hold
+// too many, waits until the nodes have been down for `dead_node_timeout`.
 AnchorMembers select_members(const AnchorMembers& members, std::span<const MemberCandidate> candidates,
                              size_t parity_count, Duration dead_node_timeout);
 
-// Whether a majority remains after the loss of any one rack. A node without a rack is its own.
+// How many members may be down. If that is half of them, commits pause until maintenance has moved the anchor.
+size_t count_tolerated_failures(size_t member_count);
+
+// Whether the anchor tolerates the loss of any one rack. A node without a rack is its own.
 bool can_survive_rack_loss(const AnchorMembers& members);
 
 }  // namespace sparsefs::store

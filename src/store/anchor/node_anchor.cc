@@ -98,7 +98,8 @@ PlacementSource make_placement_source(etcd::KeyValueStore& etcd) {
 void run_anchor_maintenance(const std::stop_token& stop_token, net::HttpClient& http, etcd::KeyValueStore& etcd,
                             size_t parity_count, Duration dead_node_timeout) {
   PaxosClient client(http, PlacementMap(), make_placement_source(etcd));
-  AnchorMembership membership(client, parity_count);
+  TieBreaker tie_breaker(etcd);
+  AnchorMembership membership(client, parity_count, &tie_breaker);
   bool was_successful = true;
   do {
     const Status status = membership.update_members(
@@ -112,8 +113,9 @@ void run_anchor_maintenance(const std::stop_token& stop_token, net::HttpClient& 
 Status move_anchor_off_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name, bool is_lost,
                             const CallContext& context) {
   PaxosClient client(http, TRY(read_placement_map(etcd, context)), make_placement_source(etcd));
+  TieBreaker tie_breaker(etcd);
   // Any parity count keeps the number of members.
-  AnchorMembership membership(client, 0);
+  AnchorMembership membership(client, 0, &tie_breaker);
   const Status status = net::retry_while_unavailable(
       context, [&] { return membership.update_members(Duration::max(), context, is_lost ? name : ""); });
   if (has_error_code(status, ErrorCode::kNotFound)) return {};

@@ -48,7 +48,7 @@ Proposer::Step Proposer::handle_reply(const AcceptorReply& reply) {
     state_.oldest_position = ids.empty() ? position : std::min(position, state_.oldest_position);
   }
   ids.insert(std::ranges::upper_bound(ids, reply.id), reply.id);
-  return ids.size() < compute_quorum() ? Step::kWait : finish_round();
+  return has_quorum() ? finish_round() : Step::kWait;
 }
 
 void Proposer::start_round(Phase phase, VotePointer vote, Ballot promise) {
@@ -83,11 +83,12 @@ bool Proposer::is_applicable(const Vote& vote) const {
   return seal != nullptr && seal->configuration == vote.configuration;
 }
 
-size_t Proposer::compute_quorum() const {
+bool Proposer::has_quorum() const {
   const Vote& vote = *state_.newest_vote;
   const auto* seal = std::get_if<SealOperation>(&operation_);
-  const bool has_lost_member = seal != nullptr && seal->has_lost_member && seal->configuration == vote.configuration;
-  return compute_majority(vote.members.size() - (has_lost_member ? 1 : 0));
+  if (state_.counted_ids.size() >= compute_majority(vote.members.size())) return true;
+  return seal != nullptr && seal->configuration == vote.configuration &&
+         std::ranges::equal(state_.counted_ids, seal->granted_half);
 }
 
 Proposer::Step Proposer::finish_round() {

@@ -16,9 +16,8 @@ struct SwapOperation {
 struct SealOperation {
   ConfigurationId configuration;
   AnchorMembers next_members;
-  // Set if a member was known, before the operation, never to vote again. Half of an even number of members then
-  // suffices: it meets every majority, and the other half has that member.
-  bool has_lost_member = false;
+  // Empty, or half of the members, whom a TieBreaker has allowed to replace a majority.
+  std::set<AcceptorId> granted_half;
 };
 using AnchorOperation = std::variant<ReadOperation, SwapOperation, SealOperation>;
 
@@ -71,7 +70,7 @@ class Proposer {
   void propose_vote(Ballot ballot);
   // Whether the operation has a change to make to `vote`.
   bool is_applicable(const Vote& vote) const;
-  size_t compute_quorum() const;
+  bool has_quorum() const;
   Step finish_round();
   Step handle_chosen_vote(VotePointer vote);
 

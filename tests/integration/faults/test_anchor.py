@@ -35,6 +35,14 @@ def test_commits_continue_without_two_members(fault):
         assert_commit_succeeds(cluster, "second")
 
 
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_commits_continue_without_two_of_four_nodes(fault):
+    with Cluster(stores=4, meta=1, mounts=1, backend="nodes") as cluster:
+        for name in wait_for_members(cluster)[:2]:
+            getattr(cluster, fault)(name)
+        assert_commit_succeeds(cluster, "model")
+
+
 def test_status_fails_until_an_erased_member_is_replaced():
     with Cluster(stores=3, meta=1, mounts=1, backend="nodes") as cluster:
         for name in wait_for_members(cluster):

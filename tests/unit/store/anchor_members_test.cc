@@ -84,6 +84,19 @@ TEST_F(MemberSelectionTest, LeavesADownRackOnlyAfterTheDeadNodeTimeout) {
   EXPECT_TRUE(can_survive_rack_loss(members));
 }
 
+TEST_F(MemberSelectionTest, GivesEachOfTwoRacksHalfAndLeavesADownOneSoon) {
+  add_nodes("11112222");
+  const std::vector<MemberCandidate> all_working = candidates;
+  EXPECT_EQ(update_members(), "abcefg");
+  EXPECT_TRUE(can_survive_rack_loss(members));
+  stop_nodes("abcd", kMemberReplacementDelay - 1ms);
+  EXPECT_EQ(update_members(), "abcefg");
+  stop_nodes("abcd", kMemberReplacementDelay);
+  EXPECT_EQ(update_members(), "aefgh");
+  candidates = all_working;
+  EXPECT_EQ(update_members(), "abcefg");
+}
+
 TEST_F(MemberSelectionTest, ShrinksOnlyIfThatToleratesMoreFailures) {
   add_nodes("-----");
   update_members();

@@ -40,6 +40,7 @@ struct World {
   std::map<std::pair<VotePosition, Ballot>, AcceptorRequest> sent_requests;
   std::vector<WriteId> history;  // The updates that results have shown.
   std::set<WriteId> refused_ids;
+  std::set<std::pair<uint64_t, std::set<AcceptorId>>> grants;  // By the number of the configuration.
   AcceptorId next_id = 1;
   int late_request_count = 0;
   int late_reply_count = 0;
@@ -95,6 +96,7 @@ class Fingerprint {
   void add(const VotePosition& position) {
     add_all(position.configuration.number, position.ballot, position.record_number, position.is_sealed);
   }
+  void add(const std::pair<uint64_t, std::set<AcceptorId>>& grant) { add_all(grant.first, grant.second); }
   void add(const AnchorMember& member) { add(member.id); }
   void add(const VotePointer& vote) {
     vote ? add_all(1, vote->get_position(), vote->members, vote->next_members, vote->record.write_ids) : add(0);
@@ -110,12 +112,12 @@ class Fingerprint {
     const Proposer::State& state = client.proposer.state();
     add_all(state.newest_vote, state.max_counter, std::to_underlying(state.phase), state.request, state.counted_ids,
             state.oldest_position, state.was_swap_sent, client.started_count, client.is_running, client.min_number,
-            client.version.tag, client.seal.configuration.number, client.seal.next_members, client.seal.has_lost_member,
+            client.version.tag, client.seal.configuration.number, client.seal.next_members, client.seal.granted_half,
             client.late_reply);
   }
   void add(const World& world) {
     add_all(world.nodes, world.clients, world.sent_requests | std::views::values, world.history, world.refused_ids,
-            world.late_request_count, world.late_reply_count, world.timeout_count, world.erasure_count,
+            world.grants, world.late_request_count, world.late_reply_count, world.timeout_count, world.erasure_count,
             world.old_disk_count);
   }
 
@@ -317,13 +319,28 @@ class Model {
     begin_round(world, client);
   }
 
-  void start_seal(World& world, Client& client, std::string_view node_digits) const {
+  // Returns the members among the nodes `node_digits` if they are a half that the tie-breaker grants.
+  std::set<AcceptorId> request_grant(World& world, const Vote& vote, std::string_view node_digits) const {
+    std::set<AcceptorId> half;
+    for (const char digit : node_digits) {
+      const AcceptorId id = world.nodes.at(digit - '0').state.id;
+      if (std::ranges::contains(vote.members, id, &AnchorMember::id)) half.insert(id);
+    }
+    const bool has_conflict = std::ranges::any_of(world.grants, [&](const auto& grant) {
+      return grant.first == vote.configuration.number &&
+             std::ranges::none_of(grant.second, [&](AcceptorId id) { return half.contains(id); });
+    });
+    if (2 * half.size() != vote.members.size() || (has_conflict && !lacks(Safeguard::kTieBreaker))) return {};
+    world.grants.emplace(vote.configuration.number, half);
+    return half;
+  }
+
+  void start_seal(World& world, Client& client, std::string_view name) const {
+    const std::string_view node_digits = name.substr(0, name.find('/'));
     const VotePointer vote = client.proposer.state().newest_vote;
     SealOperation& seal = client.seal;
-    const auto is_erased = [&](const AnchorMember& member) {
-      return std::ranges::none_of(world.nodes, [&](const Node& node) { return node.state.id == member.id; });
-    };
-    seal = {vote->configuration, {}, lacks(Safeguard::kProofOfLoss) || std::ranges::any_of(vote->members, is_erased)};
+    const std::string_view half_digits = name.substr(std::min(name.size(), node_digits.size() + 1));
+    seal = {vote->configuration, {}, request_grant(world, *vote, half_digits)};
     for (const char digit : node_digits) {
       Node& node = world.nodes.at(digit - '0');
       if (!node.state.vote && !lacks(Safeguard::kStateBeforeSeal)) node.state.apply_request({.vote = vote});

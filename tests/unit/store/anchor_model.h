@@ -19,7 +19,7 @@ enum class Safeguard {
   kWriteBack,            // A reader returns only a chosen vote.
   kSeal,                 // A configuration starts only after the previous one has ended,
   kChosenSeal,           // and only once its seal is chosen.
-  kProofOfLoss,          // Half of the members suffice only if another has been erased.
+  kTieBreaker,           // Half of the members suffice only if no disjoint half has been granted.
   kNewIdAfterErasure,    // An empty disk is a new acceptor.
   kStateBeforeSeal,      // A node gets a vote before it becomes a member, so that no copy of a member's disk is empty.
   kCatchUp,              // A restarted acceptor asks the other members before it votes,
@@ -38,7 +38,8 @@ enum class Violation {
 struct ModelOptions {
   size_t node_count = 3;
   size_t member_count = 3;  // The first nodes form the first configuration.
-  // The operations of each client, separated by spaces: "read", "swap", or the next members, such as "013".
+  // The operations of each client, separated by spaces: "read", "swap", or the next members, such as "013". A
+  // suffix such as "/01" names the nodes that ask the tie-breaker.
   std::vector<std::string> scripts;
   uint64_t max_ballot_counter = 3;
   int late_request_count = 0;  // Deliveries of any earlier request to any node, whose replies are lost.

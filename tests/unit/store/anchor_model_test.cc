@@ -45,35 +45,45 @@ const ModelOptions kTwoReaders{3, 3, {"swap", "read", "read"}, 1};
 const ModelOptions kGrowth{3, 1, {"012 swap", "swap swap"}, 2};
 const ModelOptions kReplacement{4, 3, {"123", "swap"}, 2};
 const ModelOptions kErasure{.scripts = {"swap", "swap"}, .max_ballot_counter = 2, .erasure_count = 1};
-const ModelOptions kTwoMembers{4, 2, {"2 swap", "3 read"}, 2, 0, 0, 0, 1};
+const ModelOptions kTwoMembers{4, 2, {"2/0 swap", "3/1 read"}, 2, 0, 0, 0, 1};
+const ModelOptions kTwoHalves{4, 4, {"0/01 read swap", "2/23 read"}, 1};
 const ModelOptions kOldDisk{.scripts = {"swap", "swap"}, .max_ballot_counter = 2, .old_disk_count = 1};
 const ModelOptions kOldDiskAfterGrowth{
     .member_count = 1, .scripts = {"012 swap", "read"}, .max_ballot_counter = 2, .old_disk_count = 1};
 const ModelOptions kEveryFault{
-    7,  3, {"swap swap swap swap swap", "read swap read swap", "01234 read 23456 read 456", "read 1356 read 15 read"},
-    40, 8, 8,
-    2,  2, 2};
+    7,
+    3,
+    {"swap swap swap swap swap", "read swap read swap", "01234 read 23456/13 read 456/5", "read 1356 read 15/56 read"},
+    40,
+    8,
+    8,
+    2,
+    2,
+    2};
 
-INSTANTIATE_TEST_SUITE_P(
-    Short, AnchorModelTest,
-    testing::Values(ModelCase{"TwoWriters", kTwoWriters}, ModelCase{"WriterAndReader", kWriterAndReader},
-                    ModelCase{"TwoReaders", kTwoReaders}, ModelCase{"Growth", kGrowth},
-                    ModelCase{"Replacement", kReplacement}, ModelCase{"Erasure", kErasure},
-                    ModelCase{"TwoMembers", kTwoMembers}, ModelCase{"OldDiskAfterGrowth", kOldDiskAfterGrowth},
-                    ModelCase{"EveryFault", kEveryFault, kNone, 500},
-                    ModelCase{"NoPromiseCheck", kTwoWriters, kPromiseCheck},
-                    ModelCase{"NoDurablePromise", kTwoWriters, kDurablePromise},
-                    ModelCase{"NoUniqueProposerId", kTwoWriters, kUniqueProposerId},
-                    ModelCase{"NoFreshReplies", kWriterAndReader, kFreshReplies},
-                    ModelCase{"NoWriteBack", kTwoReaders, kWriteBack}, ModelCase{"NoSeal", kReplacement, kSeal},
-                    ModelCase{"NoChosenSeal", kReplacement, kChosenSeal},
-                    ModelCase{"NoProofOfLoss", kTwoMembers, kProofOfLoss},
-                    ModelCase{"NoNewIdAfterErasure", kErasure, kNewIdAfterErasure},
-                    ModelCase{"NoStateBeforeSeal", kOldDiskAfterGrowth, kStateBeforeSeal},
-                    ModelCase{"NoCatchUp", kOldDisk, kCatchUp},
-                    ModelCase{"NoCatchUpOfSoleMember", kOldDiskAfterGrowth, kCatchUpOfSoleMember},
-                    ModelCase{"NoLearnedVote", kOldDisk, kLearnedVote}),
-    get_case_name);
+INSTANTIATE_TEST_SUITE_P(Short, AnchorModelTest,
+                         testing::Values(ModelCase{"TwoWriters", kTwoWriters},
+                                         ModelCase{"WriterAndReader", kWriterAndReader},
+                                         ModelCase{"TwoReaders", kTwoReaders}, ModelCase{"Growth", kGrowth},
+                                         ModelCase{"Replacement", kReplacement}, ModelCase{"Erasure", kErasure},
+                                         ModelCase{"TwoMembers", kTwoMembers}, ModelCase{"TwoHalves", kTwoHalves},
+                                         ModelCase{"OldDiskAfterGrowth", kOldDiskAfterGrowth},
+                                         ModelCase{"EveryFault", kEveryFault, kNone, 500},
+                                         ModelCase{"NoPromiseCheck", kTwoWriters, kPromiseCheck},
+                                         ModelCase{"NoDurablePromise", kTwoWriters, kDurablePromise},
+                                         ModelCase{"NoUniqueProposerId", kTwoWriters, kUniqueProposerId},
+                                         ModelCase{"NoFreshReplies", kWriterAndReader, kFreshReplies},
+                                         ModelCase{"NoWriteBack", kTwoReaders, kWriteBack},
+                                         ModelCase{"NoSeal", kReplacement, kSeal},
+                                         ModelCase{"NoChosenSeal", kReplacement, kChosenSeal},
+                                         ModelCase{"NoTieBreakerOfTwo", kTwoMembers, kTieBreaker},
+                                         ModelCase{"NoTieBreakerOfFour", kTwoHalves, kTieBreaker},
+                                         ModelCase{"NoNewIdAfterErasure", kErasure, kNewIdAfterErasure},
+                                         ModelCase{"NoStateBeforeSeal", kOldDiskAfterGrowth, kStateBeforeSeal},
+                                         ModelCase{"NoCatchUp", kOldDisk, kCatchUp},
+                                         ModelCase{"NoCatchUpOfSoleMember", kOldDiskAfterGrowth, kCatchUpOfSoleMember},
+                                         ModelCase{"NoLearnedVote", kOldDisk, kLearnedVote}),
+                         get_case_name);
 
 // `make test-anchor-model` runs these. The further options are: late requests, late replies, timeouts, erasures, old
 // disks.
@@ -82,8 +92,9 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(ModelCase{"TwoWriters", {3, 3, {"swap swap", "swap read"}, 2, 0, 1, 1}},
                     ModelCase{"LateRequests", {3, 3, {"swap", "swap read"}, 3, 2}},
                     ModelCase{"TwoChanges", {5, 3, {"034 swap", "01 swap"}, 2}}, ModelCase{"OldDisk", kOldDisk},
-                    ModelCase{"FourMembers", {4, 4, {"01", "swap"}, 2, 0, 0, 0, 1}},
-                    ModelCase{"TwoMembers", {4, 2, {"2 swap", "3 swap"}, 2, 0, 0, 0, 2}},
+                    ModelCase{"FourMembers", {4, 4, {"01/01", "swap"}, 2, 0, 0, 0, 1}},
+                    ModelCase{"OverlappingHalves", {4, 4, {"0/01 swap", "2/12 read"}, 2}},
+                    ModelCase{"TwoMembers", {4, 2, {"2/0 swap", "3/1 swap"}, 2, 0, 0, 0, 2}},
                     ModelCase{"FiveMembers", {5, 5, {"swap", "swap"}, 2}},
                     ModelCase{"Replacement", {4, 3, {"123", "swap swap"}, 2, 1, 0, 1}},
                     ModelCase{"ReplacementOfErasedDisk", {3, 3, {"012", "swap swap"}, 3, 0, 0, 0, 1}},

@@ -2,6 +2,7 @@
 #include <print>
 
 #include "base/metrics.h"
+#include "metadata/store_keys.h"
 #include "store/anchor/node_anchor.h"
 #include "store/cluster/membership.h"
 #include "store/cluster/node_lifecycle.h"
@@ -177,6 +178,55 @@ TEST_F(AnchorTest, OneOfTwoMembersSufficesOnceTheOtherIsLost) {
   stop_node(0);
   unwrap(store::remove_store_node(*server.http, etcd, "store-0", /*is_forced=*/true, context));
   finish_workload(workload);
+}
+
+class AnchorTieTest : public AnchorTest {
+ protected:
+  void delete_grants() { unwrap(etcd.execute({.on_success = {etcd::Delete{metadata::keys::kAnchorGrants}}}, context)); }
+  // Returns once the tie-breaker knows the four members.
+  void create_registered_anchor() {
+    delete_grants();  // Of an earlier test.
+    create_anchor("1122", 1);
+    const std::jthread maintenance = start_maintenance(1h);
+    wait_until([&] { return unwrap(etcd.get(metadata::keys::kAnchorGrants, context)).has_value(); });
+  }
+  // The timeout is longer than a move takes.
+  void expect_no_quorum() {
+    const std::jthread maintenance = start_maintenance();
+    EXPECT_ERROR(open_anchor()->read(context.with_timeout(6s)), kUnavailable);
+  }
+};
+
+TEST_F(AnchorTieTest, SurvivesTheLossOfEitherRack) {
+  create_registered_anchor();
+  const std::jthread maintenance = start_maintenance(1h);
+  AnchorWorkload workload = start_workload();
+  for (const size_t first_node : {0, 2}) {
+    const auto read_grants = [&] { return unwrap(etcd.get(metadata::keys::kAnchorGrants, context))->value; };
+    for (const size_t node : {first_node, first_node + 1}) stop_node(node);
+    workload.wait_for_updates(20);
+    const std::string grants = read_grants();
+    for (const size_t node : {first_node, first_node + 1}) start_node(node);
+    EXPECT_EQ(wait_for_health(), make_names("0123"));
+    wait_until([&] { return read_grants() != grants; });
+  }
+  finish_workload(workload);
+}
+
+TEST_F(AnchorTieTest, RefusesTheHalfThatMissedUpdatesEvenAfterEtcdLostItsData) {
+  create_registered_anchor();
+  for (const size_t node : {2, 3}) stop_node(node);
+  {
+    const std::jthread maintenance = start_maintenance();
+    write_content("in rack 1");
+  }
+  for (const size_t node : {0, 1}) stop_node(node);
+  for (const size_t node : {2, 3}) start_node(node);
+  expect_no_quorum();
+  delete_grants();
+  expect_no_quorum();
+  for (const size_t node : {0, 1}) start_node(node);
+  EXPECT_EQ(unwrap(open_anchor()->read(context)).content, "in rack 1");
 }
 
 TEST_F(AnchorTest, ErasedDiskDoesNotVote) {
