@@ -27,7 +27,11 @@ Dropping drafts is deleted, with the three conditions that decided when it was s
 
 ## Cost
 
-The hosts lose r/n of the capacity: nothing with k+m nodes, 25% with eight nodes and 4+2, and 2% with 96. A store that is fuller than that at its upgrade refuses saves until a node is added or data is deleted.
+The hosts lose r/n of the capacity: nothing with k+m nodes, 25% with eight nodes and 4+2, and 2% with 96.
+
+At first, a store that was fuller than that at its upgrade refused every save. That protected nothing, since the space was already gone. A reserve that
+grows with the free space was rejected: cycles free and refill space all the time, so it would take the hosts' working space at the first collection.
+So the reserve is postponed until the store first has space for it and another eighth, and repair keeps the rules of release 0.4.0 until then.
 
 ## What remains
 
@@ -35,4 +39,5 @@ The hosts lose r/n of the capacity: nothing with k+m nodes, 25% with eight nodes
 - When a rebuilt node returns with its data, the surplus copies count as used until the next repair pass has deleted them.
 - After `nodes remove --force` the reserve covers r further losses, so a full store refuses saves until a node is added. The command prints that first.
 - A new node raises r if the cluster had fewer than k+2m nodes, and the old nodes then reserve part of their free space until data has moved. At 80% full, a tester saw 13 MiB free fall to 11.
-- A drain must leave an eighth of the hosts' capacity free, so it is refused at 88% of `df`, where the disks may be half empty.
+- A drain must leave an eighth of the hosts' capacity free, so it is refused at 88% of `df`, where the disks may be half empty. That is 88% after the drain:
+  a laxer rule would trade a refused command, which loses nothing, for saves that fail.

@@ -6,6 +6,7 @@
 #include "store/anchor/node_anchor.h"
 #include "store/cluster/cluster_maintenance.h"
 #include "store/cluster/index_comparison.h"
+#include "store/cluster/reserve_activation.h"
 
 namespace sparsefs::store {
 namespace {
@@ -40,7 +41,7 @@ PlacementMap deactivate_node(PlacementMap map, NodeIndex node) {
 
 // Returns, for the reachable active nodes of `map`, their statuses with the rebuild reserves that `map` implies.
 std::map<NodeIndex, NodeStatus> project_statuses(const PlacementMap& map, std::span<const NodeReport> reports,
-                                                 ErasureScheme scheme) {
+                                                 ErasureScheme scheme, bool is_postponed) {
   std::map<NodeIndex, NodeSpace> spaces;
   for (const auto& [member, status] : reports) {
     if (const auto node = map.find_member(member.name); node && status) spaces[*node] = status->get_space();
@@ -48,7 +49,8 @@ std::map<NodeIndex, NodeStatus> project_statuses(const PlacementMap& map, std::s
   std::map<NodeIndex, NodeStatus> statuses;
   for (const auto& [node, reserve_bytes] : compute_rebuild_reserves(map, spaces, scheme)) {
     const auto [capacity_bytes, free_bytes] = spaces.at(node);
-    statuses[node] = {.capacity_bytes = capacity_bytes - reserve_bytes, .used_bytes = capacity_bytes - free_bytes};
+    statuses[node] = {.capacity_bytes = capacity_bytes - (is_postponed ? 0 : reserve_bytes),
+                      .used_bytes = capacity_bytes - free_bytes};
   }
   return statuses;
 }
@@ -109,7 +111,8 @@ Status check_drain_space(net::HttpClient& http, etcd::KeyValueStore& etcd, const
     }
   }
   uint64_t free_bytes = 0;
-  for (const auto& [node, status] : project_statuses(map, reports, scheme)) {
+  const bool is_postponed = TRY(is_reserve_postponed(etcd, context));
+  for (const auto& [node, status] : project_statuses(map, reports, scheme, is_postponed)) {
     if (!needs_own_rack || map.members()[node].rack == rack)
       free_bytes += status.get_unreserved_capacity() - std::min(status.get_unreserved_capacity(), status.used_bytes);
   }
@@ -128,7 +131,7 @@ Result<RemovalEstimate> estimate_removal(net::HttpClient& http, etcd::KeyValueSt
   const std::vector<NodeReport> reports = TRY(query_store_nodes(http, etcd, context));
   RemovalEstimate estimate;
   const std::map<NodeIndex, NodeStatus> statuses =
-      project_statuses(deactivate_node(map, removed_node), reports, scheme);
+      project_statuses(deactivate_node(map, removed_node), reports, scheme, TRY(is_reserve_postponed(etcd, context)));
   for (const auto& [node, status] : statuses) {
     estimate.capacity_bytes += status.capacity_bytes;
     estimate.used_bytes += status.used_bytes;

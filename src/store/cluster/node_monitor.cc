@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "store/cluster/node_client.h"
+#include "store/cluster/reserve_activation.h"
 #include "store/policy/down_list_policy.h"
 
 namespace sparsefs::store {
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Duration kPlacementPollInterval = std::chrono::seconds(60);  // Replies announce new versions.
 constexpr Duration kHeartbeatTimeout = std::chrono::seconds(5);
+constexpr Duration kActivationTimeout{500};  // Heartbeats must go on without etcd.
 
 std::string format_names(const PlacementMap& map, std::span<const NodeIndex> nodes) {
   std::string names;
@@ -57,6 +59,7 @@ void run_node_monitor(const std::stop_token& stop_token, net::HttpClient& http, 
   SpaceTable spaces;
   NodeClient client(http, placement);
   DownList previous_list;
+  bool is_reserve_active = false;
   do {
     const auto map = placement.get_map();
     const std::vector<NodeIndex> nodes = map->list_serving_nodes();
@@ -69,8 +72,13 @@ void run_node_monitor(const std::stop_token& stop_token, net::HttpClient& http, 
                    format_names(*map, list.slow_nodes));
     }
     const Buffer body = Buffer::copy_from(as_byte_span(list.serialize()));
-    const std::map<NodeIndex, uint64_t> reserves =
-        compute_rebuild_reserves(*map, spaces.get_spaces_except(list.down_nodes), scheme);
+    const std::map<NodeIndex, NodeSpace> live_spaces = spaces.get_spaces_except(list.down_nodes);
+    if (!is_reserve_active && !live_spaces.empty() && live_spaces.size() + list.down_nodes.size() >= nodes.size()) {
+      const CallContext context{make_deadline(kActivationTimeout), Priority::kMaintenance, stop_token};
+      is_reserve_active = activate_reserve_if_it_fits(etcd, *map, live_spaces, scheme, context).value_or(false);
+    }
+    std::map<NodeIndex, uint64_t> reserves;
+    if (is_reserve_active) reserves = compute_rebuild_reserves(*map, live_spaces, scheme);
     for (const NodeIndex node : nodes) {
       if (!policy.try_start_heartbeat(node)) continue;
       NodeRequest request{node, Operation::kHeartbeat, {body}};

@@ -22,6 +22,18 @@ bool must_rebuild_in_rack(const PlacementMap& map, const std::string& rack, Eras
   return !map.can_survive_rack_loss(scheme.data_fragments + rack_fragment_count, scheme.parity_fragments);
 }
 
+bool has_space_for_reserve(const PlacementMap& map, const std::map<NodeIndex, NodeSpace>& spaces,
+                           ErasureScheme scheme) {
+  uint64_t max_capacity = 0;
+  double spare_bytes = 0;
+  for (const auto& [node, space] : spaces) {
+    if (node >= map.members().size() || map.members()[node].state != ServerState::kActive) continue;
+    max_capacity = std::max(max_capacity, space.capacity_bytes);
+    spare_bytes += space.free_bytes - space.capacity_bytes / 8.0;
+  }
+  return max_capacity > 0 && spare_bytes >= static_cast<double>(count_replaceable_nodes(map, scheme)) * max_capacity;
+}
+
 std::map<NodeIndex, uint64_t> compute_rebuild_reserves(const PlacementMap& map,
                                                        const std::map<NodeIndex, NodeSpace>& spaces,
                                                        ErasureScheme scheme) {

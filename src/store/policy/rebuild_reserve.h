@@ -19,6 +19,9 @@ size_t count_replaceable_nodes(const PlacementMap& map, ErasureScheme scheme);
 // Whether the spread over racks survives the loss of a node in `rack` only if the others there take its data.
 bool must_rebuild_in_rack(const PlacementMap& map, const std::string& rack, ErasureScheme scheme);
 
+// Whether the nodes in `spaces` could hold the whole reserve and leave the hosts an eighth of their capacity.
+bool has_space_for_reserve(const PlacementMap& map, const std::map<NodeIndex, NodeSpace>& spaces, ErasureScheme scheme);
+
 // Returns the reserved bytes of each active node in `spaces`. Together they equal the capacity of the largest nodes
 // that may still be lost; an active node that is not in `spaces` counts as lost already. Each node reserves the same
 // share of its free space, so all of them refuse the hosts at the same time, however uneven they are filled.

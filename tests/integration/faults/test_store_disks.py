@@ -179,6 +179,20 @@ def test_save_that_fits_before_the_loss_of_m_nodes_fits_after_their_rebuild(star
         assert {name: (mount / name).read_bytes() for name in contents} == contents
 
 
+def test_store_that_was_filled_without_a_reserve_gets_one_only_once_it_fits(start_cluster):
+    """As after an upgrade. Five nodes with three copies reserve two, so the hosts would have 60%."""
+    config = {"store_node.capacity": "64MiB", "mount.chunk_size": "512KiB", "mount.io_timeout": "5s"}
+    cluster = start_cluster(stores=5, mounts=1, meta=1, maintenance=0, backend="nodes", config=config)
+    publish_file(cluster.mounts[0] / "old", 70 * MIB)
+    cluster.add_node("maintenance")
+    wait_until(lambda: "the rebuild reserve is postponed" in cluster.read_node_log("maintenance-0"), "the decision")
+    publish_file(cluster.mounts[0] / "new", 8 * MIB)
+    assert not any(node["rebuild_reserve_bytes"] for node in run_status(cluster)["store"])
+    cluster.add_node("store", {"store_node.capacity": "64MiB"})
+    cluster.add_node("store", {"store_node.capacity": "64MiB"})
+    wait_until(lambda: all(node["rebuild_reserve_bytes"] for node in run_status(cluster)["store"]), "the reserve")
+
+
 @pytest.mark.parametrize("change", ["drain", "parity"])
 def test_planned_change_leaves_the_reserve(start_cluster, change):
     """Each node has 50 MiB beside the space of the metadata log."""
