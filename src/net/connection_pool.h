@@ -30,10 +30,15 @@ class ConnectionPool {
     SteadyClock::time_point idle_start;
   };
 
+  // Leaves most of the descriptors of the process to others.
+  static size_t compute_max_entry_count();
+
+  const size_t max_entry_count_ = compute_max_entry_count();
   prometheus::Gauge& entry_gauge_ = get_gauge("http_idle_connections", "Client connections that are kept for reuse.");
   Mutex mutex_;
   std::unordered_map<std::string, std::deque<Entry>> entries_ GUARDED_BY(mutex_);
   size_t entry_count_ GUARDED_BY(mutex_) = 0;
+  size_t surplus_count_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace sparsefs::net
