@@ -17,7 +17,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWorkDuration = 10s;
 constexpr Duration kStepTimeout = 30s;
-constexpr uint64_t kMaxJobsPerBatch = 256;
 
 uint32_t get_holder_group(const store::FragmentHolder& holder) {
   return store::get_placement_group(holder.fragment.id.layout.chunk.key.id);
@@ -100,6 +99,40 @@ std::optional<store::RepairPlan> plan_chunk(store::GroupPlacements& placements, 
 
 }  // namespace
 
+// The running jobs of one request. Its destruction waits for them.
+class GroupRepair::JobSet {
+ public:
+  JobSet(GroupRepair& repair, const Pass& pass) : repair_(repair), pass_(pass) {}
+  ~JobSet() { wait_for_jobs(0); }
+
+  void start_job(Job job) EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    ++running_count_;
+    repair_.pool_.submit([this, job = std::move(job)]() mutable {
+      repair_.run_job(pass_, job);
+      const MutexLock job_lock(mutex_);
+      store::add_repair_result(total_, job.result);
+      --running_count_;
+      changed_.notify_all();
+    });
+  }
+
+  // Returns the total of the finished jobs, once at most `max_running_count` are left.
+  store::RepairResult wait_for_jobs(size_t max_running_count) EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    while (running_count_ > max_running_count) changed_.wait(mutex_);
+    return total_;
+  }
+
+ private:
+  GroupRepair& repair_;
+  const Pass& pass_;
+  Mutex mutex_;
+  ConditionVariable changed_;
+  size_t running_count_ GUARDED_BY(mutex_) = 0;
+  store::RepairResult total_ GUARDED_BY(mutex_);
+};
+
 CallContext GroupRepair::Pass::make_context() const {
   return {make_deadline(kStepTimeout), Priority::kMaintenance, stop_token};
 }
@@ -117,15 +150,15 @@ Result<store::RepairReply> GroupRepair::repair_groups(const store::RepairRequest
   classify_slow_nodes(availability);
 
   store::GroupPlacements placements(*pass.map);
-  std::vector<Job> jobs;
-  uint64_t batch_size = 0;
+  JobSet jobs(*this, pass);
   const Deadline deadline = make_deadline(kWorkDuration);
   uint32_t current_group = request.groups.begin;
   for (const auto chunk_holders : holders | std::views::chunk_by(store::have_same_chunk)) {
     const uint32_t group = get_holder_group(chunk_holders.front());
     if (stop_token.stop_requested()) return make_error(ErrorCode::kUnavailable, "the node is stopping");
+    const bool has_written = jobs.wait_for_jobs(kConcurrency - 1).written_bytes > 0;
     // One group may take minutes. The next request starts it again, which is progress only if this one wrote something.
-    const bool can_return = std::exchange(current_group, group) != group || reply.result.written_bytes > 0;
+    const bool can_return = std::exchange(current_group, group) != group || has_written;
     if (can_return && SteadyClock::now() > deadline) {
       reply.next_group = group;
       break;
@@ -133,15 +166,15 @@ Result<store::RepairReply> GroupRepair::repair_groups(const store::RepairRequest
     ++reply.result.scanned_chunk_count;
     std::optional<store::RepairPlan> plan = plan_chunk(placements, request, availability, chunk_holders, reply);
     if (!plan) continue;
-    batch_size += estimate_transfer_size(*plan);
-    jobs.push_back({chunk_holders, *std::move(plan), must_keep_reserve(*pass.map, request, chunk_holders)});
-    if (jobs.size() == kMaxJobsPerBatch || batch_size >= pacer_.compute_batch_size(pass.options.bytes_per_second)) {
-      run_jobs(pass, jobs, reply.result);
-      batch_size = 0;
-      classify_slow_nodes(availability);
+    Job job{chunk_holders, *std::move(plan), must_keep_reserve(*pass.map, request, chunk_holders)};
+    if (const uint64_t rate = request.options.bytes_per_second; rate > 0 && !job.plan.transfers.empty()) {
+      const uint64_t current_rate = pacer_.has_clients() ? rate : std::max(rate, request.idle_bytes_per_second);
+      job.pacer_id = pacer_.start_job(estimate_transfer_size(job.plan), current_rate, stop_token);
     }
+    jobs.start_job(std::move(job));
+    classify_slow_nodes(availability);
   }
-  run_jobs(pass, jobs, reply.result);
+  store::add_repair_result(reply.result, jobs.wait_for_jobs(0));
   return reply;
 }
 
@@ -173,35 +206,30 @@ void GroupRepair::classify_slow_nodes(std::vector<store::NodeAvailability>& avai
   }
 }
 
-void GroupRepair::run_jobs(const Pass& pass, std::vector<Job>& jobs, store::RepairResult& total) {
-  if (jobs.empty()) return;
-  const Clock& clock = client_.clock();
-  if (pass.options.bytes_per_second > 0)
-    sleep_unless_stopped(pacer_.get_next_start_time() - clock.now(), pass.stop_token);
-  const SteadyClock::time_point start = clock.now();
-  std::ignore = pool_.run_parallel(jobs.size(), kConcurrency, [&](size_t index) {
-    jobs[index].status = transfer_fragments(pass, jobs[index]);
-    return Status();
-  });
-  uint64_t size = 0;
-  for (const Job& job : jobs) size += job.read_bytes + job.result.written_bytes;
-  pacer_.record_batch(size, start, clock.now(), pass.options.bytes_per_second);
-  get_gauge("node_repair_rate_bytes", "Bytes a second that the node last allowed itself for repair; 0 is unlimited")
-      .Set(pacer_.compute_rate(pass.options.bytes_per_second));
-  std::ignore = pool_.run_parallel(jobs.size(), kConcurrency, [&](size_t index) -> Status {
-    Job& job = jobs[index];
-    Status status = job.status;
-    // A chunk that has vanished was swept meanwhile.
-    const bool is_lost = has_error_code(status, ErrorCode::kCorrupt) || has_error_code(status, ErrorCode::kNotFound);
-    job.result.incomplete_chunk_count = is_lost;
-    job.result.degraded_chunk_count = !is_lost && (!status || !job.plan.is_complete());
-    if (status) status = delete_surplus(pass, job.plan);
-    if (status) status = delete_superseded(pass, job.plan);
-    if (!status) spdlog::debug("repair of a chunk is unfinished: {}", status.error().message);
-    return {};
-  });
-  for (const Job& job : jobs) store::add_repair_result(total, job.result);
-  jobs.clear();
+void GroupRepair::run_job(const Pass& pass, Job& job) {
+  Status status = transfer_fragments(pass, job);
+  if (job.pacer_id) pacer_.cancel_job(*job.pacer_id);
+  // A chunk that has vanished was swept meanwhile.
+  const bool is_lost = has_error_code(status, ErrorCode::kCorrupt) || has_error_code(status, ErrorCode::kNotFound);
+  job.result.incomplete_chunk_count = is_lost;
+  job.result.degraded_chunk_count = !is_lost && (!status || !job.plan.is_complete());
+  if (status) status = delete_surplus(pass, job.plan);
+  if (status) status = delete_superseded(pass, job.plan);
+  if (!status) spdlog::debug("repair of a chunk is unfinished: {}", status.error().message);
+}
+
+void GroupRepair::pace_request(const Job& job, store::NodeRequest& request, const CallContext& context) {
+  if (!job.pacer_id) return;
+  const uint64_t size = request.read_size + net::get_body_size(request.body);
+  request.on_first_reply = [release = pacer_.start_transfer(*job.pacer_id, size, context),
+                            is_get = request.operation == store::Operation::kGet](bool has_succeeded) {
+    release(is_get && has_succeeded);
+  };
+}
+
+Status GroupRepair::send_paced_request(const Pass& pass, const Job& job, store::NodeRequest request) {
+  pace_request(job, request, pass.make_context());
+  return store::call_node(client_, pass.map, std::move(request), pass.make_context());
 }
 
 Status GroupRepair::transfer_fragments(const Pass& pass, Job& job) {
@@ -215,21 +243,15 @@ Status GroupRepair::transfer_fragments(const Pass& pass, Job& job) {
       continue;
     }
     Result<store::FragmentRecord> record = make_error(ErrorCode::kNotFound, "no intact copy");
-    if (source != store::kNoNode) record = copy_record(pass, id, source);
+    if (source != store::kNoNode) record = copy_record(pass, job, id, source);
     const bool is_copy = record.has_value();
-    if (is_copy) {
-      job.read_bytes += id.get_record_size();
-    } else {
-      if (rebuilt_records.empty()) {
-        rebuilt_records = TRY(rebuild_records(pass, job));
-        job.read_bytes += layout.chunk.length;
-      }
+    if (!is_copy) {
+      if (rebuilt_records.empty()) rebuilt_records = TRY(rebuild_records(pass, job));
       record = rebuilt_records[index];
     }
     const net::HttpHeaders headers{{job.keeps_reserve ? store::kKeepReserveHeader : store::kUseReserveHeader, "1"}};
-    const Status put_status = store::call_node(
-        client_, pass.map, {target, store::Operation::kPut, {record->payload, record->trailer}, 0, nullptr, headers},
-        pass.make_context());
+    const Status put_status = send_paced_request(
+        pass, job, {target, store::Operation::kPut, {record->payload, record->trailer}, 0, nullptr, headers});
     if (!put_status) {
       status = put_status;
       continue;
@@ -241,7 +263,7 @@ Status GroupRepair::transfer_fragments(const Pass& pass, Job& job) {
   return status;
 }
 
-Result<store::FragmentRecord> GroupRepair::copy_record(const Pass& pass, const store::FragmentId& id,
+Result<store::FragmentRecord> GroupRepair::copy_record(const Pass& pass, const Job& job, const store::FragmentId& id,
                                                        store::NodeIndex source) {
   const ByteRange range{0, id.get_payload_size()};
   store::FragmentRecord record;
@@ -250,10 +272,9 @@ Result<store::FragmentRecord> GroupRepair::copy_record(const Pass& pass, const s
     TRY(store::verify_record(id, range, record));
     return {};
   };
-  TRY(store::call_node(
-      client_, pass.map,
-      {source, store::Operation::kGet, {store::encode_fragment_request({id, range})}, range.length, parse_reply},
-      pass.make_context()));
+  TRY(send_paced_request(
+      pass, job,
+      {source, store::Operation::kGet, {store::encode_fragment_request({id, range})}, range.length, parse_reply}));
   return record;
 }
 
@@ -264,6 +285,7 @@ Result<std::vector<store::FragmentRecord>> GroupRepair::rebuild_records(const Pa
     store::ChunkGet get(client_.health(), group, layout, range);
     for (const store::FragmentHolder& holder : job.holders) get.add_source(holder.fragment.id, holder.node);
     get.use_only_known_sources();
+    get.set_pacer([&](store::NodeRequest& request) { pace_request(job, request, group.context()); });
     return get.run();
   };
   return store::encode_chunk(layout,

@@ -33,6 +33,7 @@ class NodeOperations {
   // With `has_seen_anchor`, it refuses a collector that has not consulted the metadata log.
   Result<net::HttpBody> sweep_groups(const Buffer& body, bool has_seen_anchor, const std::stop_token& stop_token);
   Result<net::HttpBody> repair_groups(const Buffer& body, const std::stop_token& stop_token);
+  RepairPacer& get_repair_pacer() { return repair_.get_pacer(); }
 
  private:
   // Rereads the placement map if the cached one is older than `version`.

@@ -1,49 +1,55 @@
 #include "store_server/repair_pacer.h"
 
-#include <cmath>
+#include "base/metrics.h"
 
 namespace sparsefs::store_server {
 namespace {
 
-constexpr double kThroughputShare = 1.0 / 6;
-constexpr uint64_t kInitialRate = 4 * kMiB;  // The first batch is one chunk, which is harmless on any link.
-constexpr uint64_t kMinRate = kMiB;          // Redundancy is restored under any overload.
-constexpr uint64_t kMaxBatchSize = 256 * kMiB;
-// The duration of a smaller batch is mostly latency.
-constexpr uint64_t kMinMeasuredSize = 512 * kKiB;
-constexpr double kSampleWeight = 1.0 / 4;
+constexpr Duration kClientLifetime = std::chrono::seconds(2);
+constexpr Duration kPollInterval{100};  // For stop requests, and for the end of the clients' traffic.
 
 }  // namespace
 
-uint64_t RepairPacer::compute_rate(uint64_t configured_rate) const {
-  MutexLock lock(mutex_);
-  if (!mean_log_throughput_) return std::min(configured_rate, kInitialRate);
-  const auto share = static_cast<uint64_t>(kThroughputShare * std::exp(*mean_log_throughput_));
-  return std::min(configured_rate, std::max(share, kMinRate));
+bool RepairPacer::has_clients() const { return SteadyClock::now() < last_client_time_.load() + kClientLifetime; }
+
+uint64_t RepairPacer::start_job(uint64_t size, uint64_t bytes_per_second, const std::stop_token& stop_token) {
+  const Deadline start_time = rate_limiter_.reserve(0, bytes_per_second);
+  sleep_unless_stopped(start_time - SteadyClock::now(), stop_token);
+  rate_limiter_.reserve(size, bytes_per_second);
+  const MutexLock lock(mutex_);
+  const uint64_t job_id = job_count_++;
+  wait_for_window(job_id, {Deadline::max(), Priority::kMaintenance, stop_token});
+  return job_id;
 }
 
-uint64_t RepairPacer::compute_batch_size(uint64_t configured_rate) const {
-  return std::min(compute_rate(configured_rate == 0 ? UINT64_MAX : configured_rate) / 2, kMaxBatchSize);
+void RepairPacer::cancel_job(uint64_t job_id) {
+  const MutexLock lock(mutex_);
+  if (waiting_ids_.erase(job_id) > 0) changed_.notify_all();
 }
 
-Deadline RepairPacer::get_next_start_time() const {
-  MutexLock lock(mutex_);
-  return next_start_time_;
+RepairPacer::Release RepairPacer::start_transfer(uint64_t job_id, uint64_t size, const CallContext& context) {
+  static auto& gauge = get_gauge("node_repair_window_bytes", "Adaptive limit on the bytes that repair has in flight");
+  const MutexLock lock(mutex_);
+  wait_for_window(job_id, context);
+  waiting_ids_.erase(job_id);
+  changed_.notify_all();
+  gauge.Set(window_.get_limit(has_clients()));
+  return [this, id = window_.start_transfer(size, SteadyClock::now())](bool is_sample) {
+    const MutexLock release_lock(mutex_);
+    window_.finish_transfer(id, SteadyClock::now(), has_clients(), is_sample);
+    changed_.notify_all();
+  };
 }
 
-void RepairPacer::record_batch(uint64_t size, SteadyClock::time_point start, SteadyClock::time_point end,
-                               uint64_t configured_rate) {
-  using Seconds = std::chrono::duration<double>;
-  if (size >= kMinMeasuredSize) {
-    const double sample = std::log(size / std::max(Seconds(end - start).count(), 1e-6));
-    MutexLock lock(mutex_);
-    const double mean = mean_log_throughput_.value_or(sample);
-    mean_log_throughput_ = mean + (sample - mean) * kSampleWeight;
+void RepairPacer::wait_for_window(uint64_t job_id, const CallContext& context) {
+  waiting_ids_.insert(job_id);
+  while (!context.is_expired()) {
+    const SteadyClock::time_point now = SteadyClock::now();
+    const Deadline start_time =
+        *waiting_ids_.begin() == job_id ? window_.compute_start_time(now, has_clients()) : Deadline::max();
+    if (start_time <= now) return;
+    changed_.wait_until(mutex_, std::min(start_time, now + kPollInterval));
   }
-  if (configured_rate == 0) return;
-  const Seconds period(static_cast<double>(size) / compute_rate(configured_rate));
-  MutexLock lock(mutex_);
-  next_start_time_ = std::max(next_start_time_, start) + std::chrono::round<SteadyClock::duration>(period);
 }
 
 }  // namespace sparsefs::store_server

@@ -231,6 +231,9 @@ void StoreService::admit_request(store::Operation operation, std::unique_ptr<net
     });
   }
   if (operation == kAnchorQuery || operation == kAnchorUpdate) return admit_anchor_request(std::move(request));
+  const uint64_t priority = store::get_integer_header(request->get_header().headers, store::kPriorityHeader);
+  if ((operation == kGet || operation == kPut) && priority < std::to_underlying(Priority::kMaintenance))
+    operations_.get_repair_pacer().record_client_request();
   if (operation == kGet) return admit_get(std::move(request));
   AdmissionRequest admission = describe_request(*request);
   RequestQueue& queue = select_queue(operation, admission.size);

@@ -36,11 +36,13 @@ NodeRequest ChunkGet::make_request(const GetPlanner::Action& action) {
     if (on_received_) on_received_(record.payload.size());
     return {};
   };
-  return {action.node,
-          action.operation,
-          {encode_fragment_request({action.id, action.range})},
-          action.range.length,
-          parse_reply};
+  NodeRequest request{action.node,
+                      action.operation,
+                      {encode_fragment_request({action.id, action.range})},
+                      action.range.length,
+                      parse_reply};
+  if (pace_request_) pace_request_(request);
+  return request;
 }
 
 Buffer ChunkGet::get_received_bytes(const GetPlanner::ReceivedSlice& slice) const {

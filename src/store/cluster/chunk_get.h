@@ -18,6 +18,8 @@ class ChunkGet {
   void use_only_known_sources() { planner_.use_only_known_sources(); }
   // Calls `on_received` with the size of each fragment payload that arrives intact.
   void set_progress_callback(std::function<void(uint64_t)> on_received) { on_received_ = std::move(on_received); }
+  // Calls `pace_request` before it sends each request. That may block.
+  void set_pacer(std::function<void(NodeRequest&)> pace_request) { pace_request_ = std::move(pace_request); }
   // Fails with kNotFound or kCorrupt only if every node of the map has answered. `excluded_node` is never read from.
   Result<format::VerifiedBlocks> run(NodeIndex excluded_node = kNoNode);
 
@@ -38,6 +40,7 @@ class ChunkGet {
   GetPlanner planner_;
   format::BlockAssembler assembler_;
   std::function<void(uint64_t)> on_received_;
+  std::function<void(NodeRequest&)> pace_request_;
   std::vector<Buffer> payloads_;  // By request ID.
   std::vector<Hash> block_hashes_;
   std::vector<NodeIndex> mismatch_nodes_;

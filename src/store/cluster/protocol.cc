@@ -47,7 +47,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairOptions, bytes_per_second,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairRequest, groups, placement_version, dead_nodes, absent_nodes,
                                                 full_nodes, options, is_rebuild_only, scheme, max_spare_count,
                                                 has_summaries, suspect_groups, sweep_cutoffs, reserved_nodes,
-                                                keeps_reserve)
+                                                keeps_reserve, idle_bytes_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SummaryRequest, groups, is_by_cell, sweep_cutoffs, placement_version,
                                                 scheme, unwritable_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupCells, group, cell_mask)

@@ -136,6 +136,7 @@ struct RepairRequest {
   std::vector<uint64_t> sweep_cutoffs;    // As in SummaryRequest.
   std::vector<NodeIndex> reserved_nodes;  // Those that have no unreserved capacity left.
   bool keeps_reserve = false;             // More nodes are missing than the rebuild reserve can replace.
+  uint64_t idle_bytes_per_second = 0;     // If higher, replaces the rate of `options` on a node without clients.
 };
 
 // Sweep and repair return after a few seconds; the caller continues at `next_group`.

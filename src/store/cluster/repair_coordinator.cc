@@ -8,13 +8,14 @@
 #include "store/cluster/index_comparison.h"
 #include "store/cluster/repair_progress.h"
 #include "store/cluster/repair_scheduler.h"
+#include "store/cluster/reserve_activation.h"
 
 namespace sparsefs::store {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMinShardsPerNode = 2;
+constexpr size_t kMinShardsPerNode = 4;
 constexpr Duration kSnapshotInterval = 2s;
 constexpr Duration kTakeoverPollInterval = 250ms;
 constexpr Duration kComparisonTimeout = 2min;
@@ -211,8 +212,10 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
       request.reserved_nodes.push_back(nodes[index]);
     failed_disk_count += !status->disk_error.empty();
   }
-  request.keeps_reserve = failed_disk_count + request.dead_nodes.size() + request.absent_nodes.size() >
-                          count_replaceable_nodes(*snapshot.map, scheme_);
+  const size_t lost_count = failed_disk_count + request.dead_nodes.size() + request.absent_nodes.size();
+  request.keeps_reserve = lost_count > count_replaceable_nodes(*snapshot.map, scheme_) ||
+                          (lost_count > 0 && TRY(is_reserve_postponed(etcd_, context)));
+  request.idle_bytes_per_second = options.bytes_per_second;
   request.options.bytes_per_second = options.compute_rate_limit(
       estimate_rebuild_bytes(reports, scheme_, request.dead_nodes.size(), snapshot.workers.size()));
   snapshot.fingerprint += as_string_view(encode_json_message(request).span());

@@ -41,6 +41,7 @@ RequestId RequestGroup::start(NodeRequest request) {
 void RequestGroup::send_attempt(RequestId id) {
   Request& request = requests_[id];
   request.attempt_time = client_.clock().now();
+  if (request.stop_source.stop_requested()) request.stop_source = {};
   if (request.message.operation == Operation::kPut) {
     // A hedge keeps the position of its put, and the single blocks of a small file overtake large puts.
     const bool is_small = request.message.get_class(context_.priority).size_exponent == 0;
@@ -48,9 +49,12 @@ void RequestGroup::send_attempt(RequestId id) {
   }
   // The policy ends an attempt before this deadline, so that a timeout is never mistaken for a broken connection.
   const Deadline deadline = context_.with_timeout(RequestPolicy::kMaxAttemptTimeout + std::chrono::seconds(5)).deadline;
+  auto on_first_reply = std::exchange(request.message.on_first_reply, nullptr);
   client_.send_attempt(
       *map_, request.message, {deadline, context_.priority, request.stop_source.get_token()},
-      [queue = completions_, id, &clock = client_.clock()](NodeReply reply) {
+      [queue = completions_, id, &clock = client_.clock(),
+       on_first_reply = std::move(on_first_reply)](NodeReply reply) {
+        if (on_first_reply) on_first_reply(reply.body.has_value());
         MutexLock lock(queue->mutex);
         queue->entries.push_back({id, std::move(reply), clock.now()});
         queue->changed.notify_all();
@@ -124,6 +128,7 @@ bool RequestGroup::poll_requests(Deadline wake_time) {
     const RequestPolicy::Action action = policy_.poll_request(id);
     if (action.sends_attempt) send_attempt(id);
     if (action.cancels_attempt) requests_[id].stop_source.request_stop();
+    if (action.has_slow_node && requests_[id].upload) requests_[id].upload->has_slow_server = true;
     if (action.probes_node) client_.probe_node(*map_, requests_[id].message.node);
     wake_time = std::min(wake_time, action.next_poll_time);
     has_changed = has_changed || needs_hedge(id) != needed_hedge;
