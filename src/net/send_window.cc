@@ -14,9 +14,10 @@ constexpr Duration kMaxPollInterval{8};
 }  // namespace
 
 SendWindow::SenderId SendWindow::add_sender(SteadyClock::time_point order, uint64_t size,
-                                            std::function<void(uint64_t)> on_grant) {
+                                            std::function<void(uint64_t)> on_grant,
+                                            const std::atomic<bool>* has_slow_server) {
   const MutexLock lock(mutex_);
-  return senders_.emplace(order, Sender{size, std::move(on_grant)});
+  return senders_.emplace(order, Sender{size, std::move(on_grant), has_slow_server});
 }
 
 void SendWindow::attach_socket(SenderId id, int descriptor) {
@@ -68,6 +69,7 @@ std::optional<Duration> SendWindow::poll_sockets() {
       sender.has_queued_bytes = queue.queued_bytes > 0;
       network_bytes = queue.is_receiver_full ? 0 : std::min(network_bytes, queue.queued_bytes);
     }
+    if (sender.is_exempt()) bytes_in_flight_ -= std::exchange(sender.counted_bytes, 0);
     if (sender.counted_bytes == 0) continue;
     const auto age = std::min<SteadyClock::duration>(now - sender.grant_time, max_age);
     if (age == max_age) network_bytes = 0;
@@ -115,7 +117,7 @@ void SendWindow::record_retransmissions(Sender& sender, const SendQueueState& qu
   sender.socket_retransmitted_bytes += size;
   sender.retransmitted_bytes += size;
   counter.Increment(size);
-  policy_.record_retransmission(size, bytes_in_flight_, queue.is_recovering);
+  if (!sender.is_exempt()) policy_.record_retransmission(size, bytes_in_flight_, queue.is_recovering);
 }
 
 void SendWindow::release_bytes(Sender& sender, uint64_t size, bool was_limiting) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <optional>
@@ -19,6 +20,7 @@ class SendWindow {
   struct Sender {
     uint64_t ungranted_bytes = 0;
     std::function<void(uint64_t)> on_grant;
+    const std::atomic<bool>* has_slow_server = nullptr;
     bool is_waiting = false;
     int descriptor = -1;
     uint64_t socket_retransmitted_bytes = 0;  // When the socket was last read.
@@ -26,6 +28,8 @@ class SendWindow {
     SteadyClock::time_point grant_time;
     uint64_t counted_bytes = 0;     // Its part of `bytes_in_flight_`.
     bool has_queued_bytes = false;  // The last grant is written, and not known to be acknowledged.
+
+    bool is_exempt() const { return has_slow_server != nullptr && *has_slow_server; }
   };
   using Senders = std::multimap<SteadyClock::time_point, Sender>;
 
@@ -38,9 +42,10 @@ class SendWindow {
   SendWindow(const Clock& clock, SocketReader read_socket, std::function<void()> request_poll)
       : clock_(clock), read_socket_(std::move(read_socket)), request_poll_(std::move(request_poll)) {}
 
-  // Adds an upload of `size` bytes. Grants go to the earliest `order` first.
-  SenderId add_sender(SteadyClock::time_point order, uint64_t size, std::function<void(uint64_t size)> on_grant)
-      EXCLUDES(mutex_);
+  // Adds an upload of `size` bytes. Grants go to the earliest `order` first. While `*has_slow_server` is set, the
+  // upload's bottleneck is not the shared link, so neither its bytes nor its losses count. It must outlive the sender.
+  SenderId add_sender(SteadyClock::time_point order, uint64_t size, std::function<void(uint64_t size)> on_grant,
+                      const std::atomic<bool>* has_slow_server = nullptr) EXCLUDES(mutex_);
   // Call it before the first write. `descriptor` must stay open until remove_sender().
   void attach_socket(SenderId id, int descriptor) EXCLUDES(mutex_);
   // Declares that the earlier grants are written. Returns the size of the next one, or 0 if `on_grant` will report it

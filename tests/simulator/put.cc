@@ -95,6 +95,7 @@ bool Put::poll_requests() {
     const store::RequestPolicy::Action action = policy_->poll_request(id);
     if (action.sends_attempt) send_attempt(id);
     if (action.cancels_attempt) requests_[id].upload->cancel_attempt();
+    if (action.has_slow_node) requests_[id].upload->mark_server_as_slow();
     if (action.probes_node) client_.probe_node(requests_[id].action.node);
     wake_time = std::min(wake_time, action.next_poll_time);
     const store::RequestProgress progress = policy_->get_progress(id);

@@ -17,7 +17,8 @@ void Upload::start_attempt(TimePoint order) {
   client_.health().record_start(request_.node, size_);
   if (!simulation_.scenario().has_send_window) return use_grant(size_);
   sender_ = client_.send_window().add_sender(
-      order, size_, [this](uint64_t size) { schedule_at(simulation_.now(), [this, size] { use_grant(size); }); });
+      order, size_, [this](uint64_t size) { schedule_at(simulation_.now(), [this, size] { use_grant(size); }); },
+      &has_slow_server_);
   request_grant();
 }
 

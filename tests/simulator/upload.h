@@ -20,6 +20,8 @@ class Upload final : public TcpConnection {
   // Returns TimePoint::max() while the upload waits for its first grant.
   TimePoint get_send_time() const { return send_time_; }
 
+  void mark_server_as_slow() { has_slow_server_ = true; }
+
  private:
   void request_grant();
   void use_grant(uint32_t size);
@@ -38,6 +40,7 @@ class Upload final : public TcpConnection {
   TimePoint send_time_ = TimePoint::max();
   std::optional<net::SendWindow::SenderId> sender_;
   std::optional<int> descriptor_;
+  std::atomic<bool> has_slow_server_ = false;
 
   std::unique_ptr<store_server::TransferMeter::Transfer> transfer_;
   std::optional<store_server::AdmissionPolicy::RequestId> admission_id_;

@@ -79,11 +79,13 @@ Deadline AcceptorClient::send_due_attempts() {
   Deadline next_time = Deadline::max();
   for (size_t index = 0; index < targets_.size(); ++index) {
     const Transmission& transmission = transmissions_[index];
-    if (transmission.is_running) continue;
+    // A long attempt may have a dead connection, which TCP retries rarely. So short ones run beside it.
+    if (transmission.running_count > 1) continue;
     if (transmission.next_attempt_time > now) {
       next_time = std::min(next_time, transmission.next_attempt_time);
     } else if (running_counts_[targets_[index].address] < kMaxRunningCount) {
       send_attempt(index);
+      next_time = std::min(next_time, transmission.next_attempt_time);
     }
   }
   return next_time;
@@ -92,9 +94,10 @@ Deadline AcceptorClient::send_due_attempts() {
 void AcceptorClient::send_attempt(size_t index) {
   const Target& target = targets_[index];
   Transmission& transmission = transmissions_[index];
-  transmission.is_running = true;
+  const Duration timeout = transmission.running_count++ == 0 ? transmission.timeout : kInitialTimeout;
+  transmission.next_attempt_time = make_deadline(kInitialTimeout);
   ++running_counts_[target.address];
-  const CallContext context{make_deadline(transmission.timeout), Priority::kCommit, shutdown_.get_token()};
+  const CallContext context{make_deadline(timeout), Priority::kCommit, shutdown_.get_token()};
   net::HttpRequest message{
       "PUT",
       get_operation_target(transmission.is_update ? Operation::kAnchorUpdate : Operation::kAnchorQuery),
@@ -140,7 +143,7 @@ const AcceptorClient::Target* AcceptorClient::record_completion(const Completion
     target.error = reply.error().message;
     ++target.failure_count;
   }
-  transmission.is_running = false;
+  --transmission.running_count;
   if (completion.has_timed_out) transmission.timeout = std::min(2 * transmission.timeout, kMaxAttemptTimeout);
   transmission.next_attempt_time =
       SteadyClock::now() +

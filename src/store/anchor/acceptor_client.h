@@ -46,12 +46,14 @@ class AcceptorClient {
   const std::deque<Target>& get_targets() const { return targets_; }
 
  private:
+  static constexpr Duration kInitialTimeout{1000};
+
   struct Transmission {
     Buffer request;
     bool is_update = false;
-    bool is_running = false;
+    size_t running_count = 0;
     Deadline next_attempt_time;
-    Duration timeout{1000};  // Doubles after each expiry.
+    Duration timeout = kInitialTimeout;  // Doubles after each expiry.
     net::Backoff backoff{Duration(10), Duration(200)};
   };
   struct Completion {

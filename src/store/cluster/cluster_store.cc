@@ -18,6 +18,9 @@ constexpr Duration kPlacementPollInterval = 60s;
 constexpr int kVerifyRoundCount = 3;  // Verification reports an outage instead of waiting for its end.
 constexpr int kMaxHashMismatches = 2 * (kMaxDataFragments + kMaxParityFragments);
 
+// The slowest put of a flush waits for nearly the whole limit after an outage.
+net::Backoff make_round_backoff() { return {10ms, 640ms}; }
+
 std::unexpected<Error> make_expiry_error(const CallContext& context, std::string_view message) {
   return make_error(context.stop_token.stop_requested() ? ErrorCode::kCancelled : ErrorCode::kUnavailable, "{}",
                     message);
@@ -100,7 +103,7 @@ Status ClusterStore::put_fragments(const format::ChunkKey& key, EncodedChunk& ch
   const uint64_t size = layout.chunk.length + layout.scheme.parity_fragments * layout.get_payload_size(0);
   std::optional<ChunkPut>
       put;  // Created inside the window, which bounds the memory of parity that is not computed yet.
-  net::Backoff backoff;
+  net::Backoff backoff = make_round_backoff();
   bool excludes_full_nodes = !uses_reserve_ && space_survey_.was_uneven(context);
   for (int round = 0;; ++round) {
     bool is_fully_redundant = false;
@@ -149,7 +152,7 @@ Result<format::VerifiedBlocks> ClusterStore::read_blocks(ChunkLayout& layout, By
   std::vector<NodeIndex> mismatch_nodes;
   int mismatch_count = 0;
   bool is_loss_suspected = false;
-  net::Backoff backoff;
+  net::Backoff backoff = make_round_backoff();
   for (int round = 0;; ++round) {
     const NodeIndex excluded_node =
         mismatch_nodes.empty() ? kNoNode : mismatch_nodes[mismatch_count % mismatch_nodes.size()];

@@ -9,6 +9,8 @@ namespace sparsefs::store {
 namespace {
 
 constexpr Duration kPingTimeout = std::chrono::seconds(15);
+constexpr Duration kReconnectionTimeout = std::chrono::seconds(2);
+constexpr Duration kRackProbeAge{100};
 constexpr uint64_t kSmallestClassSize = 80 * kKiB;  // One block and a trailer.
 
 void record_reply_headers(NodeHealth& health, NodeIndex node, const net::HttpHeaders& headers) {
@@ -92,17 +94,40 @@ NodeReply NodeClient::interpret_response(const Result<net::HttpResponse>& respon
 }
 
 bool NodeClient::ping_node(const PlacementMap& map, NodeIndex node, size_t count) {
-  if (!health_.try_start_ping(node)) return false;
+  uint64_t reconnection_count = 0;
+  {
+    const MutexLock lock(ping_mutex_);
+    if (!health_.try_start_ping(node)) return false;
+    reconnection_count = reconnection_counts_[node];
+  }
   for (size_t index = 0; index < count; ++index) {
     send_attempt(map, {node, Operation::kPing}, {make_deadline(kPingTimeout)},
-                 [this, node, index](const NodeReply& reply) {
-                   if (index == 0) health_.finish_ping(node, reply.source != ReplySource::kTransport);
+                 [this, node, index, reconnection_count](const NodeReply& reply) {
+                   const MutexLock lock(ping_mutex_);
+                   if (index > 0 || reconnection_count != reconnection_counts_[node]) return;
+                   health_.finish_ping(node, reply.source != ReplySource::kTransport);
                  });
   }
   return true;
 }
 
+void NodeClient::reconnect_if_due(const PlacementMap& map, NodeIndex node) {
+  if (!health_.try_start_reconnection(node)) return;
+  send_attempt(map, {node, Operation::kPing}, {make_deadline(kReconnectionTimeout)},
+               [this, node](const NodeReply& reply) {
+                 const MutexLock lock(ping_mutex_);
+                 if (reply.source != ReplySource::kTransport && health_.record_reconnection(node))
+                   ++reconnection_counts_[node];
+               });
+}
+
 void NodeClient::probe_node(const PlacementMap& map, NodeIndex node) {
+  reconnect_if_due(map, node);
+  if (health_.get_ping_age(node) > kRackProbeAge && !health_.get_condition(node).is_down) {
+    for (const NodeIndex other : map.list_serving_nodes()) {
+      if (map.get_failure_domain(other) == map.get_failure_domain(node)) ping_node(map, other);
+    }
+  }
   // A comparison ping may hang too, so others follow until one is answered.
   if (!ping_node(map, node) && health_.get_round_trip_time() > SteadyClock::duration::zero()) return;
   std::vector<NodeIndex> nodes = map.list_serving_nodes();

@@ -12,7 +12,7 @@ constexpr int kSlownessFactor = 3;
 constexpr Duration kMinExtraLatency = 200ms;
 constexpr Duration kSevereExtraLatency = 1500ms;
 constexpr int kMinSlowSampleCount = 2;
-constexpr size_t kNodesPerSlowNode = 5;
+constexpr size_t kNodesPerSlowNode = 3;  // Enough for one of three racks.
 // A listed node gets no transfers and so looks healthy. Each return to service is a test that delays some puts.
 constexpr Duration kMinPenalty = 4s;
 constexpr Duration kMaxPenalty = 64s;

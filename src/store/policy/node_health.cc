@@ -24,6 +24,8 @@ constexpr Duration kSilentPingAllowance = 10s;
 constexpr Duration kMinPutFailureDuration = 1s;  // Longer than a burst of transient errors.
 constexpr Duration kMinHangDuration = 40s;       // At least two attempts have timed out.
 constexpr Duration kMinPingInterval = 1s;
+constexpr Duration kMinReconnectionAge = 1s;
+constexpr Duration kReconnectionInterval = 500ms;
 constexpr Duration kPingLifetime = 10s;
 constexpr Duration kNearlyFullLifetime = 5min;
 constexpr Duration kMaxPingSample = 2s;  // The reply of a node that was paused says nothing about the load.
@@ -64,6 +66,7 @@ NodeCondition NodeHealth::get_condition(NodeIndex node) const {
       state.failure.is_active(now) || is_ping_overdue(state, kSuspectPingAllowance) || condition.is_listed_as_down;
   condition.is_suspect = condition.is_down || condition.is_listed || state.slowness.is_active(now) ||
                          (is_half_open && state.running_request_count > 0);
+  condition.has_stragglers = condition.is_suspect || state.straggler_score > 0;
   condition.is_unresponsive = is_ping_overdue(state, kUnresponsivePingAllowance);
   condition.is_silent = is_ping_overdue(state, kSilentPingAllowance);
   condition.is_busy = now < state.busy_until;
@@ -71,6 +74,7 @@ NodeCondition NodeHealth::get_condition(NodeIndex node) const {
   condition.is_failing_puts = state.put_failure.is_active(now);
   condition.is_hung =
       condition.is_failing_puts && state.last_put_failure - state.put_failure_start.value_or(now) >= kMinHangDuration;
+  condition.reconnection_time = state.reconnection_time;
   return condition;
 }
 
@@ -81,6 +85,11 @@ PutLoad NodeHealth::get_put_load(NodeIndex node) const {
   const double seconds_per_byte = (state.put_averages.latency_seconds + kPutWeight * put_averages_.latency_seconds) /
                                   (state.put_averages.backlog_bytes + kPutWeight * put_averages_.backlog_bytes);
   return {clock_.now() < state.nearly_full_until, state.unacknowledged_bytes * seconds_per_byte};
+}
+
+uint64_t NodeHealth::get_unacknowledged_bytes() const {
+  MutexLock lock(mutex_);
+  return unacknowledged_bytes_;
 }
 
 bool NodeHealth::is_ping_overdue(const Node& node, Duration allowance) const {
@@ -122,6 +131,18 @@ bool NodeHealth::has_newer_success(const RequestClass& request_class, SteadyCloc
   return entry != latencies_.end() && entry->second.newest_start + kSiblingStartSkew >= start;
 }
 
+bool NodeHealth::has_stalled(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start) const {
+  MutexLock lock(mutex_);
+  const Node& state = nodes_[node];
+  return state.last_transfers[request_class.is_put] <= start && clock_.now() >= state.busy_until;
+}
+
+bool NodeHealth::has_fast_ping(NodeIndex node, SteadyClock::time_point start) const {
+  MutexLock lock(mutex_);
+  const Node& state = nodes_[node];
+  return state.ping_latency && state.ping_end >= start && kStragglerFactor * *state.ping_latency < clock_.now() - start;
+}
+
 SteadyClock::duration NodeHealth::find_round_trip_time() const {
   std::optional<SteadyClock::duration> lowest;
   const SteadyClock::time_point oldest_end = clock_.now() - kPingLifetime;
@@ -147,18 +168,22 @@ void NodeHealth::record_start(NodeIndex node, uint64_t put_size) {
   MutexLock lock(mutex_);
   Node& state = nodes_[node];
   ++state.running_request_count;
+  ++running_request_count_;
   state.unacknowledged_bytes += put_size;
+  unacknowledged_bytes_ += put_size;
 }
 
 void NodeHealth::record_end(NodeIndex node, uint64_t put_size) {
   MutexLock lock(mutex_);
   Node& state = nodes_[node];
   --state.running_request_count;
+  --running_request_count_;
   if (put_size == 0) return;
   for (PutAverages* averages : {&state.put_averages, &put_averages_}) {
     averages->backlog_bytes += (state.unacknowledged_bytes - averages->backlog_bytes) * kPutWeight;
   }
   state.unacknowledged_bytes -= put_size;
+  unacknowledged_bytes_ -= put_size;
 }
 
 void NodeHealth::record_success(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start) {
@@ -169,6 +194,7 @@ void NodeHealth::record_success(NodeIndex node, const RequestClass& request_clas
   Node& state = nodes_[node];
   state.failure = {};
   state.last_success = clock_.now();
+  if (is_get || request_class.is_put) state.last_transfers[request_class.is_put] = clock_.now();
   for (SteadyClock::duration& minimum : state.min_latencies) minimum = std::min(minimum, latency);
   state.silence_start.reset();
   if (request_class.is_put) {
@@ -184,7 +210,9 @@ void NodeHealth::record_success(NodeIndex node, const RequestClass& request_clas
   }
   retry_tokens_ = std::min(kMaxRetryTokens, retry_tokens_ + kRetryTokensPerSuccess);
   hedge_tokens_ = std::min(kMaxHedgeTokens, hedge_tokens_ + kHedgeTokensPerSuccess);
-  failover_tokens_ = std::min(kMaxFailoverTokens, failover_tokens_ + kFailoverTokensPerSuccess);
+  // A rack has up to a third of the fragments.
+  const double max_failover_tokens = std::max({kInitialFailoverTokens, failover_tokens_, running_request_count_ / 3.0});
+  failover_tokens_ = std::min(max_failover_tokens, failover_tokens_ + kFailoverTokensPerSuccess);
 
   Latencies& latencies = latencies_[request_class];
   const double sample = std::log(Seconds(latency).count());
@@ -199,11 +227,11 @@ void NodeHealth::record_success(NodeIndex node, const RequestClass& request_clas
   latencies.newest_start = std::max(latencies.newest_start, start);
 }
 
-void NodeHealth::record_straggler(NodeIndex node, size_t node_count) {
+void NodeHealth::record_straggler(NodeIndex node, size_t node_count, bool has_stalled) {
   MutexLock lock(mutex_);
   Node& state = nodes_[node];
   // A queue at the node confirms that the delay is the node's. In a large fleet each host sends it few requests.
-  const int increment = clock_.now() < state.busy_until ? kSuspectScore : 1;
+  const int increment = has_stalled || clock_.now() < state.busy_until ? kSuspectScore : 1;
   state.straggler_score = std::min(kMaxScore, state.straggler_score + increment);
   if (state.straggler_score < kSuspectScore) return;
   // If many nodes look slow, the cause is load, and avoiding them would add to it.
@@ -280,6 +308,39 @@ void NodeHealth::finish_ping(NodeIndex node, bool is_answered) {
     mean_ping_latency_ +=
         (std::min<SteadyClock::duration>(*state.ping_latency, kMaxPingSample) - mean_ping_latency_) / 8;
   }
+}
+
+SteadyClock::duration NodeHealth::Node::get_ping_age(SteadyClock::time_point now) const {
+  return ping_start ? now - std::max(*ping_start, last_success) : 0s;
+}
+
+SteadyClock::duration NodeHealth::get_ping_age(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  return nodes_[node].get_ping_age(clock_.now());
+}
+
+bool NodeHealth::try_start_reconnection(NodeIndex node) {
+  MutexLock lock(mutex_);
+  Node& state = nodes_[node];
+  const SteadyClock::time_point now = clock_.now();
+  if (now < state.next_reconnection_start) return false;
+  // A ping that has failed is followed by the next one only after kMinPingInterval.
+  const bool has_failed_ping = !state.ping_start && state.silence_start;
+  if (!has_failed_ping && state.get_ping_age(now) < kMinReconnectionAge + kStragglerFactor * mean_ping_latency_)
+    return false;
+  state.next_reconnection_start = now + kReconnectionInterval;
+  return true;
+}
+
+bool NodeHealth::record_reconnection(NodeIndex node) {
+  MutexLock lock(mutex_);
+  Node& state = nodes_[node];
+  if (!state.silence_start && state.get_ping_age(clock_.now()) < kMinReconnectionAge) return false;
+  state.reconnection_time = clock_.now();
+  state.failure = state.put_failure = {};
+  state.silence_start.reset();
+  state.ping_start.reset();
+  return true;
 }
 
 bool NodeHealth::try_consume_retry_token() {

@@ -38,12 +38,15 @@ struct NodeCondition {
   // The node is down, listed, or much slower than the others. Once its penalty expires, it gets one real request at a
   // time until it proves healthy.
   bool is_suspect = false;
+  bool has_stragglers = false;   // Recent requests were late, but perhaps too few to make it suspect.
   bool is_unresponsive = false;  // A ping has gone unanswered for 4 s.
   bool is_silent = false;        // Pings have gone unanswered for 10 s: the node is unreachable, and not merely slow.
   bool is_busy = false;          // A recent reply said that requests wait for admission.
   bool is_full = false;          // A recent put failed with kNoSpace.
   bool is_failing_puts = false;  // Every put has failed for 1 s, the last one recently.
   bool is_hung = false;          // Every put has failed for 40 s, whether or not the node answers pings.
+  // The node then answered a new connection, but not an older one. Earlier attempts have probably been lost.
+  SteadyClock::time_point reconnection_time;
 
   // Whether the node would store a put if it had space.
   bool is_working() const { return !is_failing_puts && !is_unresponsive; }
@@ -59,6 +62,8 @@ class NodeHealth {
 
   NodeCondition get_condition(NodeIndex node) const;
   PutLoad get_put_load(NodeIndex node) const;
+  // Of the running puts to all nodes.
+  uint64_t get_unacknowledged_bytes() const;
 
   // The age past which a request of the class is a straggler. `sibling_latency` is that of a request sent with it.
   SteadyClock::duration get_straggler_threshold(const RequestClass& request_class,
@@ -67,6 +72,10 @@ class NodeHealth {
   Duration get_attempt_timeout(const RequestClass& request_class) const;
   // True if a comparable request that started no earlier than `start` has succeeded.
   bool has_newer_success(const RequestClass& request_class, SteadyClock::time_point start) const;
+  // True if the node has completed no put since `start`, or no get, as `request_class` says, and reports no queue.
+  bool has_stalled(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start) const;
+  // True if a ping that ended after `start` took a small part of the time since: the path to the node is not the delay.
+  bool has_fast_ping(NodeIndex node, SteadyClock::time_point start) const;
   // The lowest recent ping latency: what a request costs without queueing or transfer.
   SteadyClock::duration get_round_trip_time() const;
   // The round-trip time to one node, or zero before its second ping.
@@ -76,7 +85,8 @@ class NodeHealth {
   void record_start(NodeIndex node, uint64_t put_size);
   void record_end(NodeIndex node, uint64_t put_size);
   void record_success(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start);
-  void record_straggler(NodeIndex node, size_t node_count);
+  // With `has_stalled`, this one straggler makes the node suspect.
+  void record_straggler(NodeIndex node, size_t node_count, bool has_stalled = false);
   void record_failure(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start);
   void record_busy(NodeIndex node);
   void record_full(NodeIndex node);
@@ -87,6 +97,13 @@ class NodeHealth {
   bool can_start_ping(NodeIndex node) const;
   bool try_start_ping(NodeIndex node);
   void finish_ping(NodeIndex node, bool is_answered);
+  // How long the running ping has waited without any reply from the node, or zero.
+  SteadyClock::duration get_ping_age(NodeIndex node) const;
+  // After an outage, TCP retries an old connection only every few seconds. So a ping that waits is followed by others.
+  // Returns whether one is due.
+  bool try_start_reconnection(NodeIndex node);
+  // For a reply to one of those. Returns true if it ends the running ping, which must then not be finished.
+  bool record_reconnection(NodeIndex node);
 
   // The retry budget: successes earn the right to retry without a backoff.
   bool try_consume_retry_token();
@@ -94,7 +111,7 @@ class NodeHealth {
   // 100 successes earn one hedge of a straggler at a healthy node. Retries draw on the same tokens, so that together
   // they stay within the allowance for extra traffic.
   bool try_consume_hedge_token();
-  // 20 successes earn one hedge at a suspect node. The initial tokens cover the requests in flight when a node fails.
+  // 20 successes earn one hedge at a suspect node. The saved tokens cover the requests in flight when a rack fails.
   bool try_consume_failover_token();
   ReadHedgeBudget& read_hedge_budget() { return read_hedge_budget_; }
 
@@ -125,6 +142,9 @@ class NodeHealth {
     SteadyClock::time_point ping_end;
     std::optional<SteadyClock::time_point> silence_start;  // When a series of pings that timed out began.
     SteadyClock::time_point last_success;
+    std::array<SteadyClock::time_point, 2> last_transfers;  // The last successful get, and the last put.
+    Deadline next_reconnection_start;
+    SteadyClock::time_point reconnection_time;
     Deadline busy_until;
     Deadline nearly_full_until;
     uint64_t unacknowledged_bytes = 0;
@@ -134,6 +154,7 @@ class NodeHealth {
     std::array<SteadyClock::duration, 2> min_latencies{};
 
     bool can_start_ping(SteadyClock::time_point now) const;
+    SteadyClock::duration get_ping_age(SteadyClock::time_point now) const;
   };
   struct Latencies {
     std::optional<double> mean_log_seconds;  // A geometric mean, which one slow node moves little.
@@ -146,7 +167,7 @@ class NodeHealth {
   bool is_ping_overdue(const Node& node, Duration allowance) const REQUIRES(mutex_);
 
   static constexpr double kMaxRetryTokens = 100;
-  static constexpr double kMaxFailoverTokens = 64;
+  static constexpr double kInitialFailoverTokens = 64;
 
   const Clock& clock_;
   ReadHedgeBudget read_hedge_budget_{clock_};
@@ -157,8 +178,10 @@ class NodeHealth {
   mutable std::map<NodeIndex, Node> nodes_ GUARDED_BY(mutex_);
   std::map<RequestClass, Latencies> latencies_ GUARDED_BY(mutex_);
   SteadyClock::duration mean_ping_latency_ GUARDED_BY(mutex_){};
+  size_t running_request_count_ GUARDED_BY(mutex_) = 0;
+  uint64_t unacknowledged_bytes_ GUARDED_BY(mutex_) = 0;
   double retry_tokens_ GUARDED_BY(mutex_) = kMaxRetryTokens;
-  double failover_tokens_ GUARDED_BY(mutex_) = kMaxFailoverTokens;
+  double failover_tokens_ GUARDED_BY(mutex_) = kInitialFailoverTokens;
   double hedge_tokens_ GUARDED_BY(mutex_) = 0;
 };
 

@@ -68,7 +68,10 @@ std::vector<PutPlanner::Action> PutPlanner::plan_requests() {
       });
     };
     if (has_pending_attempt([](const Attempt& attempt) { return attempt.progress.is_running(); })) continue;
-    NodeIndex node = select_node(index, is_healthy);
+    const bool is_hedge = has_pending_attempt([](const Attempt&) { return true; });
+    const auto is_in_timely_rack = [&](NodeIndex node) { return is_healthy(node) && !is_in_late_rack(node); };
+    NodeIndex node = is_hedge ? select_node(index, is_in_timely_rack) : kNoNode;
+    if (node == kNoNode) node = select_node(index, is_healthy);
     if (node == kNoNode && !has_pending_attempt([&](const Attempt& attempt) { return is_usable(attempt.node); })) {
       node = select_node(index, is_usable);
       if (node == kNoNode)
@@ -76,7 +79,7 @@ std::vector<PutPlanner::Action> PutPlanner::plan_requests() {
     }
     if (node == kNoNode) continue;
     target_nodes_[index] = node;
-    actions.emplace_back(index, node, has_pending_attempt([](const Attempt&) { return true; }));
+    actions.emplace_back(index, node, is_hedge);
     attempts_.push_back({actions.back()});
   }
   return actions;
@@ -92,6 +95,18 @@ std::vector<NodeIndex> PutPlanner::list_occupied_nodes(size_t index) const {
     if (map_->get_failure_domain(attempt.node) != map_->get_failure_domain(target)) nodes.push_back(attempt.node);
   }
   return nodes;
+}
+
+// A fragment's other candidate is usually in the same rack, so a fault of that rack would delay its hedge as well.
+bool PutPlanner::is_in_late_rack(NodeIndex node) const {
+  size_t rack_size = 0;
+  size_t late_count = 0;
+  for (const NodeIndex other : map_->list_serving_nodes()) {
+    if (map_->get_failure_domain(other) != map_->get_failure_domain(node)) continue;
+    ++rack_size;
+    late_count += health_.get_condition(other).has_stragglers;
+  }
+  return late_count >= std::max<size_t>(2, rack_size / 8);
 }
 
 bool PutPlanner::keeps_rack_spread(NodeIndex node, std::span<const NodeIndex> occupied) const {

@@ -9,10 +9,11 @@ constexpr int kMaxNodeFailures = 6;
 constexpr int kMaxTransportFailures = 2;  // The first may be a pooled connection to a process that has restarted.
 constexpr int kMaxTimeoutDoublings = 3;
 // A request this old starts a ping, unless its age is typical: an overloaded fleet would otherwise ping for each one.
-constexpr Duration kProbeAge = 400ms;
+constexpr Duration kProbeAge = 200ms;
 // Without a hedge token, a straggler at a node that is otherwise healthy is hedged only this long after its threshold.
 constexpr Duration kLoneStragglerDelay = 2s;
-constexpr Duration kSmallGetHedgeDelay = 500ms;
+constexpr Duration kLoneGetHedgeDelay = 500ms;
+constexpr Duration kStallDelay = 200ms;  // TCP takes this long to replace a lost packet.
 
 // The latency of these depends on the work that the node finds, so it says nothing about the node.
 bool is_long_operation(Operation operation) {
@@ -55,18 +56,24 @@ Deadline RequestPolicy::compute_attempt_deadline(const TrackedRequest& request) 
 RequestPolicy::Action RequestPolicy::poll_request(RequestId id) {
   TrackedRequest& request = requests_[id];
   Action action;
+  const NodeCondition condition = health_.get_condition(request.node);
+  max_unacknowledged_bytes_ = std::max(max_unacknowledged_bytes_, health_.get_unacknowledged_bytes());
   if (request.retry_time && *request.retry_time <= clock_.now()) {
     action.sends_attempt = true;
     begin_attempt(request);
   }
   if (!request.retry_time && !request.has_timed_out) {
     // Resending a request that waits in a live node's queue would only add to the overload.
-    if (health_.get_condition(request.node).is_busy) request.attempt_deadline = compute_attempt_deadline(request);
+    if (condition.is_busy) request.attempt_deadline = compute_attempt_deadline(request);
     const Deadline deadline = std::min(request.attempt_deadline, request.attempt_start + kMaxAttemptTimeout);
     action.cancels_attempt = request.has_timed_out = clock_.now() >= deadline;
+    if (request.attempt_start < condition.reconnection_time && !request.has_restarted) {
+      action.cancels_attempt = request.is_restarting = request.has_restarted = true;
+    }
   }
-  if (!request.was_suspect_at_start && health_.get_condition(request.node).is_listed) request.needs_hedge = true;
+  if (!request.was_suspect_at_start && condition.is_listed) request.needs_hedge = true;
   evaluate_latency(request, action);
+  action.has_slow_node = request.needs_hedge && condition.has_stragglers;
   action.next_poll_time = std::min(action.next_poll_time, request.retry_time.value_or(Deadline::max()));
   return action;
 }
@@ -78,6 +85,11 @@ void RequestPolicy::record_success(RequestId id, SteadyClock::time_point reply_t
 
 void RequestPolicy::record_failure(RequestId id, ErrorCode code, ReplySource source) {
   TrackedRequest& request = requests_[id];
+  if (std::exchange(request.is_restarting, false) && source == ReplySource::kTransport && !request.has_timed_out) {
+    request.retry_time = request.first_start = clock_.now();
+    request.is_straggler = request.has_stalled = request.needs_hedge = false;
+    return;
+  }
   if (code == ErrorCode::kUnavailable && !request.has_timed_out && schedule_retry(request, source)) return;
   request.state = State::kFailed;
   request.error_code = code;
@@ -116,10 +128,32 @@ bool RequestPolicy::schedule_retry(TrackedRequest& request, ReplySource source) 
   return true;
 }
 
+// A larger request counts too: the last data fragment of a chunk is shorter, and may be alone in its class.
 bool RequestPolicy::has_succeeded_in_class(const RequestClass& request_class) const {
   return std::ranges::any_of(requests_, [&](const TrackedRequest& request) {
-    return request.state == State::kSucceeded && request.request_class == request_class;
+    RequestClass other = request.request_class;
+    if (request_class.size_exponent >= 0)
+      other.size_exponent = std::min(other.size_exponent, request_class.size_exponent);
+    return request.state == State::kSucceeded && other == request_class;
   });
+}
+
+// A disk can hang while its node answers pings. Such a node completes nothing, whereas an overloaded one is only late.
+// And most of a put's usual latency is spent in sharing this client's link with other puts. Once most of those have
+// ended, the link is idle, and only the node can be the delay.
+bool RequestPolicy::detect_stall(const TrackedRequest& request, bool is_comparable) const {
+  const SteadyClock::duration age = clock_.now() - request.first_start;
+  const SteadyClock::duration threshold = health_.get_straggler_threshold(request.request_class, {});
+  const bool has_stalled = health_.has_stalled(request.node, request.request_class, request.first_start);
+  if (request.operation == Operation::kGet) {
+    if (is_comparable) return has_stalled && age > threshold + kStallDelay;
+    return has_stalled && age > threshold + kLoneGetHedgeDelay &&
+           health_.has_fast_ping(request.node, request.first_start);
+  }
+  if (request.operation != Operation::kPut || !is_comparable) return false;
+  if (has_stalled && age > threshold + kStallDelay) return true;
+  return 2 * health_.get_unacknowledged_bytes() < max_unacknowledged_bytes_ && age > threshold / 3 + kStallDelay &&
+         !health_.get_condition(request.node).is_busy;
 }
 
 // Consumes a token if the answer depends on one.
@@ -128,9 +162,13 @@ bool RequestPolicy::should_hedge(const TrackedRequest& request, SteadyClock::dur
   const SteadyClock::duration age = clock_.now() - request.first_start;
   // A lone read has nothing to be compared with, but hedging one block is cheap even if it is in vain.
   const bool is_small_get = request.operation == Operation::kGet && request.request_class.size_exponent == 0;
-  if (is_small_get && age > threshold + kSmallGetHedgeDelay) return true;
+  if (is_small_get && age > threshold + kLoneGetHedgeDelay) return true;
   if (request.is_straggler && age > 2 * threshold + kLoneStragglerDelay) return true;
-  if ((is_comparable && condition.is_down) || (age >= threshold && condition.is_suspect)) {
+  // A put at a node that has become suspect gets no allowance for the variance of healthy nodes.
+  const bool is_late_put = request.operation == Operation::kPut && !request.was_suspect_at_start &&
+                           !condition.is_busy && age >= threshold / 2;
+  if (request.has_stalled || (is_comparable && condition.is_down) ||
+      ((age >= threshold || is_late_put) && condition.is_suspect)) {
     return request.was_suspect_at_start || condition.is_unresponsive || health_.try_consume_failover_token();
   }
   return request.is_straggler && health_.try_consume_hedge_token();
@@ -154,6 +192,11 @@ void RequestPolicy::evaluate_latency(TrackedRequest& request, Action& action) {
   if (age >= threshold && is_comparable && !request.is_straggler && !is_long_operation(request.operation)) {
     request.is_straggler = true;
     health_.record_straggler(request.node, active_node_count_);
+  }
+  if (!request.has_stalled && detect_stall(request, is_comparable)) {
+    request.has_stalled = true;
+    health_.record_straggler(request.node, active_node_count_,
+                             health_.has_stalled(request.node, request.request_class, request.first_start));
   }
   request.needs_hedge = request.needs_hedge || should_hedge(request, threshold, is_comparable);
 }

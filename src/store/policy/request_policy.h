@@ -25,6 +25,7 @@ class RequestPolicy {
     bool sends_attempt = false;
     bool cancels_attempt = false;  // The caller then reports the attempt's failure as usual.
     bool probes_node = false;
+    bool has_slow_node = false;  // The attempt must not hold up this client's other uploads.
     Deadline next_poll_time;
   };
 
@@ -67,6 +68,9 @@ class RequestPolicy {
     State state = State::kPending;
     ErrorCode error_code = ErrorCode::kUnavailable;
     bool is_straggler = false;
+    bool has_stalled = false;
+    bool is_restarting = false;  // The attempt is cancelled, because its connection is dead.
+    bool has_restarted = false;
     bool needs_hedge = false;
     bool has_timed_out = false;
   };
@@ -75,6 +79,7 @@ class RequestPolicy {
   Deadline compute_attempt_deadline(const TrackedRequest& request) const;
   bool schedule_retry(TrackedRequest& request, ReplySource source);
   bool has_succeeded_in_class(const RequestClass& request_class) const;
+  bool detect_stall(const TrackedRequest& request, bool is_comparable) const;
   bool should_hedge(const TrackedRequest& request, SteadyClock::duration threshold, bool is_comparable);
   void evaluate_latency(TrackedRequest& request, Action& action);
 
@@ -84,7 +89,8 @@ class RequestPolicy {
   const int round_;
   std::minstd_rand random_;
   std::deque<TrackedRequest> requests_;
-  SteadyClock::duration max_latency_{};  // The maximum over the successful attempts.
+  uint64_t max_unacknowledged_bytes_ = 0;  // Of this client, during the call.
+  SteadyClock::duration max_latency_{};    // The maximum over the successful attempts.
 };
 
 }  // namespace sparsefs::store

@@ -79,12 +79,14 @@ class SendWindowTest : public testing::Test {
     SendWindow::SenderId id;
     uint64_t granted_bytes = 0;
     SendQueueState socket;
+    std::atomic<bool> has_slow_server = false;
   };
 
   // The descriptor of an upload is its index.
   Upload& add_upload(uint64_t size, Duration age = {}) {
     Upload& upload = uploads_.emplace_back();
-    upload.id = window_.add_sender(clock_.now() - age, size, [&](uint64_t grant) { upload.granted_bytes += grant; });
+    upload.id = window_.add_sender(
+        clock_.now() - age, size, [&](uint64_t grant) { upload.granted_bytes += grant; }, &upload.has_slow_server);
     upload.granted_bytes += window_.request_grant(upload.id);
     if (upload.granted_bytes == 0) return upload;
     window_.attach_socket(upload.id, static_cast<int>(uploads_.size() - 1));
@@ -116,6 +118,21 @@ TEST_F(SendWindowTest, GrantsAcknowledgedBytesToTheEarliestUpload) {
   window_.remove_sender(running.id);
   EXPECT_EQ(later.granted_bytes, kGrantSize);
   EXPECT_FALSE(window_.poll_sockets());
+}
+
+TEST_F(SendWindowTest, UploadToASlowServerNeitherHoldsNorShrinksTheWindow) {
+  Upload& slow = add_upload(4 * kMiB);
+  const Upload& next = add_upload(kGrantSize);
+  for (int count = 0; count < 10; ++count) {
+    slow.has_slow_server = count > 4;
+    slow.socket = {.retransmitted_bytes = slow.has_slow_server ? count * kGiB : 0, .is_recovering = true};
+    clock_.advance(90ms);
+    const uint64_t limit = window_.get_limit();
+    window_.poll_sockets();
+    window_.request_grant(slow.id);
+    EXPECT_GE(window_.get_limit(), limit);
+  }
+  EXPECT_EQ(next.granted_bytes, kGrantSize);
 }
 
 TEST_F(SendWindowTest, StalledUploadDelaysOthersOnlyForTheAgeLimitAndGetsNoGrant) {

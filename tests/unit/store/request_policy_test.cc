@@ -38,10 +38,63 @@ class RequestPolicyTest : public testing::Test {
 
 TEST_F(RequestPolicyTest, StragglerWithoutAHedgeTokenIsHedgedAfterTwoSeconds) {
   const RequestId straggler = add_put(0);
-  finish_put(add_put(1), 1, clock.now());
+  clock.advance(1ms);
+  finish_put(add_put(0), 0, clock.now());  // The node has not stalled.
   const auto delay = poll_until(straggler, [&](const auto&) { return policy.needs_hedge(straggler); });
   EXPECT_GT(delay, 2s);
   EXPECT_LT(delay, 2500ms);
+}
+
+TEST_F(RequestPolicyTest, PutAtAStalledNodeIsHedgedSoonUnlessTheNodeReportsAQueue) {
+  const RequestId stalled = add_put(0);
+  const RequestId queued = add_put(2);
+  health.record_busy(2);
+  finish_put(add_put(1), 1, clock.now());
+  EXPECT_LT(poll_until(stalled, [&](const auto&) { return policy.needs_hedge(stalled); }), 400ms);
+  EXPECT_TRUE(health.get_condition(0).is_suspect);
+  while (health.try_consume_failover_token()) continue;
+  EXPECT_GT(poll_until(queued, [&](const auto&) { return policy.needs_hedge(queued); }), 1500ms);
+}
+
+TEST_F(RequestPolicyTest, StalledNodesCauseNoMoreHedgesThanTheBudget) {
+  for (NodeIndex node = 0; node < 500; ++node) add_put(node % 11 + 1);
+  finish_put(add_put(0), 0, clock.now());
+  clock.advance(1s);
+  size_t hedge_count = 0;
+  for (RequestId id = 0; id < 500; ++id) {
+    policy.poll_request(id);
+    hedge_count += policy.needs_hedge(id);
+  }
+  EXPECT_EQ(hedge_count, 64);
+}
+
+TEST_F(RequestPolicyTest, LoneGetIsHedgedOnlyIfThePathToItsNodeIsFast) {
+  const RequestClass get_class{.size_exponent = 4};
+  const RequestId hung_disk = policy.add_request({0, Operation::kGet, get_class});
+  const RequestId slow_path = policy.add_request({1, Operation::kGet, get_class});
+  for (const NodeIndex node : {0, 1}) ASSERT_TRUE(health.try_start_ping(node));
+  clock.advance(1ms);
+  health.finish_ping(0, true);
+  clock.advance(400ms);
+  health.finish_ping(1, true);
+  EXPECT_LT(poll_until(hung_disk, [&](const auto&) { return policy.needs_hedge(hung_disk); }), 400ms);
+  policy.poll_request(slow_path);
+  EXPECT_FALSE(policy.needs_hedge(slow_path));
+}
+
+TEST_F(RequestPolicyTest, AttemptIsRestartedOnceAfterItsNodeAnswersOnlyANewConnection) {
+  const RequestId id = add_put(0);
+  for (const bool is_first : {true, false}) {
+    ASSERT_TRUE(health.try_start_ping(0));
+    EXPECT_FALSE(health.try_start_reconnection(0));
+    clock.advance(2s);
+    ASSERT_TRUE(health.try_start_reconnection(0));
+    ASSERT_TRUE(health.record_reconnection(0));
+    ASSERT_EQ(policy.poll_request(id).cancels_attempt, is_first);
+    if (is_first) policy.record_failure(id, ErrorCode::kCancelled, ReplySource::kTransport);
+    EXPECT_EQ(policy.poll_request(id).sends_attempt, is_first);
+    EXPECT_FALSE(health.get_condition(0).is_suspect);
+  }
 }
 
 TEST_F(RequestPolicyTest, StragglerWithAHedgeTokenIsHedgedAtItsThreshold) {
