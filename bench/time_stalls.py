@@ -114,12 +114,17 @@ FAULT_NAMES = [name.replace("_", "-") for name in vars(Faults) if not name.start
 OUTAGE_NAMES = {"power-off-store"}
 
 
+def count_hedges(cluster: NetworkCluster) -> int:
+    return round(sum(cluster.get_metric(name, "store_hedges_total") for name in WRITERS))
+
+
 def measure_fault(load: FleetLoad, faults: Faults, name: str) -> dict[str, object]:
+    initial_hedge_count = count_hedges(load.cluster)
     start = time.monotonic()
     getattr(faults, name.replace("-", "_"))()
     end = time.monotonic()
     load.wait_for_calls(end)
-    report: dict[str, object] = {"fault": name}
+    report: dict[str, object] = {"fault": name, "hedges": count_hedges(load.cluster) - initial_hedge_count}
     if name in OUTAGE_NAMES:
         blocked_calls = load.list_calls(end, end)
         for kind in ("cycle", "small_cycle", "cold_read"):

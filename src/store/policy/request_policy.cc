@@ -8,6 +8,7 @@ using namespace std::chrono_literals;
 constexpr int kMaxNodeFailures = 6;
 constexpr int kMaxTransportFailures = 2;  // The first may be a pooled connection to a process that has restarted.
 constexpr int kMaxTimeoutDoublings = 3;
+constexpr double kMaxAgeWeight = 8;
 // A request this old starts a ping, unless its age is typical: an overloaded fleet would otherwise ping for each one.
 constexpr Duration kProbeAge = 200ms;
 // Without a hedge token, a straggler at a node that is otherwise healthy is hedged only this long after its threshold.
@@ -57,7 +58,7 @@ RequestPolicy::Action RequestPolicy::poll_request(RequestId id) {
   TrackedRequest& request = requests_[id];
   Action action;
   const NodeCondition condition = health_.get_condition(request.node);
-  max_unacknowledged_bytes_ = std::max(max_unacknowledged_bytes_, health_.get_unacknowledged_bytes());
+  update_weighted_age(request);
   if (request.retry_time && *request.retry_time <= clock_.now()) {
     action.sends_attempt = true;
     begin_attempt(request);
@@ -87,6 +88,7 @@ void RequestPolicy::record_failure(RequestId id, ErrorCode code, ReplySource sou
   TrackedRequest& request = requests_[id];
   if (std::exchange(request.is_restarting, false) && source == ReplySource::kTransport && !request.has_timed_out) {
     request.retry_time = request.first_start = clock_.now();
+    request.weighted_age = {};
     request.is_straggler = request.has_stalled = request.needs_hedge = false;
     return;
   }
@@ -138,9 +140,18 @@ bool RequestPolicy::has_succeeded_in_class(const RequestClass& request_class) co
   });
 }
 
+// Most of a put's usual latency is spent in sharing this client's link. With fewer others, it should end sooner.
+void RequestPolicy::update_weighted_age(TrackedRequest& request) {
+  if (request.operation != Operation::kPut) return;
+  const uint64_t size = std::max<uint64_t>(1, health_.get_unacknowledged_bytes());
+  max_unacknowledged_bytes_ = std::max(max_unacknowledged_bytes_, size);
+  const SteadyClock::time_point now = clock_.now();
+  const SteadyClock::duration elapsed = now - std::max(request.first_start, std::exchange(request.last_poll_time, now));
+  const double weight = std::min(kMaxAgeWeight, static_cast<double>(max_unacknowledged_bytes_) / size);
+  if (elapsed > 0s) request.weighted_age += std::chrono::floor<SteadyClock::duration>(elapsed * weight);
+}
+
 // A disk can hang while its node answers pings. Such a node completes nothing, whereas an overloaded one is only late.
-// And most of a put's usual latency is spent in sharing this client's link with other puts. Once most of those have
-// ended, the link is idle, and only the node can be the delay.
 bool RequestPolicy::detect_stall(const TrackedRequest& request, bool is_comparable) const {
   const SteadyClock::duration age = clock_.now() - request.first_start;
   const SteadyClock::duration threshold = health_.get_straggler_threshold(request.request_class, {});
@@ -152,7 +163,7 @@ bool RequestPolicy::detect_stall(const TrackedRequest& request, bool is_comparab
   }
   if (request.operation != Operation::kPut || !is_comparable) return false;
   if (has_stalled && age > threshold + kStallDelay) return true;
-  return 2 * health_.get_unacknowledged_bytes() < max_unacknowledged_bytes_ && age > threshold / 3 + kStallDelay &&
+  return request.weighted_age > threshold + kStallDelay && age > threshold / 3 + kStallDelay &&
          !health_.get_condition(request.node).is_busy;
 }
 

@@ -67,6 +67,9 @@ class RequestPolicy {
     int failure_count = 0;
     State state = State::kPending;
     ErrorCode error_code = ErrorCode::kUnavailable;
+    // The age that it would have if this client's link had stayed as busy as it was at most during the call.
+    SteadyClock::duration weighted_age{};
+    SteadyClock::time_point last_poll_time;
     bool is_straggler = false;
     bool has_stalled = false;
     bool is_restarting = false;  // The attempt is cancelled, because its connection is dead.
@@ -79,6 +82,7 @@ class RequestPolicy {
   Deadline compute_attempt_deadline(const TrackedRequest& request) const;
   bool schedule_retry(TrackedRequest& request, ReplySource source);
   bool has_succeeded_in_class(const RequestClass& request_class) const;
+  void update_weighted_age(TrackedRequest& request);
   bool detect_stall(const TrackedRequest& request, bool is_comparable) const;
   bool should_hedge(const TrackedRequest& request, SteadyClock::duration threshold, bool is_comparable);
   void evaluate_latency(TrackedRequest& request, Action& action);

@@ -46,7 +46,7 @@ const ModelOptions kGrowth{3, 1, {"012 swap", "swap swap"}, 2};
 const ModelOptions kReplacement{4, 3, {"123", "swap"}, 2};
 const ModelOptions kErasure{.scripts = {"swap", "swap"}, .max_ballot_counter = 2, .erasure_count = 1};
 const ModelOptions kTwoMembers{4, 2, {"2/0 swap", "3/1 read"}, 2, 0, 0, 0, 1};
-const ModelOptions kTwoHalves{4, 4, {"0/01 read swap", "2/23 read"}, 1};
+const ModelOptions kTwoHalves{4, 4, {"0/01 swap", "2/23 read"}, 2};
 const ModelOptions kOldDisk{.scripts = {"swap", "swap"}, .max_ballot_counter = 2, .old_disk_count = 1};
 const ModelOptions kOldDiskAfterGrowth{
     .member_count = 1, .scripts = {"012 swap", "read"}, .max_ballot_counter = 2, .old_disk_count = 1};

@@ -56,6 +56,31 @@ TEST_F(RequestPolicyTest, PutAtAStalledNodeIsHedgedSoonUnlessTheNodeReportsAQueu
   EXPECT_GT(poll_until(queued, [&](const auto&) { return policy.needs_hedge(queued); }), 1500ms);
 }
 
+TEST_F(RequestPolicyTest, PutIsHedgedSoonerOnceTheOtherUploadsHaveEnded) {
+  const auto measure_delay = [&](NodeIndex node, uint64_t ended_bytes) {
+    const SteadyClock::time_point start = clock.now();
+    health.record_start(node, kMiB);
+    health.record_start(node, 15 * kMiB);
+    const RequestId id = add_put(node);
+    policy.poll_request(id);
+    clock.advance(400ms);
+    policy.poll_request(id);
+    finish_put(add_put(node), node, start);
+    health.record_end(node, ended_bytes);
+    const auto delay = poll_until(id, [&](const auto&) { return policy.needs_hedge(id); });
+    health.record_end(node, 16 * kMiB - ended_bytes);
+    return delay;
+  };
+  EXPECT_GT(measure_delay(0, kMiB), 800ms);
+  EXPECT_LT(measure_delay(1, 15 * kMiB), 350ms);
+}
+
+TEST_F(RequestPolicyTest, ShortFragmentIsComparedWithItsLargerSiblings) {
+  const RequestId id = policy.add_request({0, Operation::kPut, {.is_put = true, .size_exponent = 3}});
+  finish_put(add_put(1), 1, clock.now());
+  EXPECT_LT(poll_until(id, [&](const auto&) { return policy.needs_hedge(id); }), 400ms);
+}
+
 TEST_F(RequestPolicyTest, StalledNodesCauseNoMoreHedgesThanTheBudget) {
   for (NodeIndex node = 0; node < 500; ++node) add_put(node % 11 + 1);
   finish_put(add_put(0), 0, clock.now());
