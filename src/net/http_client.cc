@@ -104,7 +104,8 @@ class Call : public std::enable_shared_from_this<Call> {
           if (const auto self = weak_self.lock(); self && self->callback_) self->use_grant(size);
         });
       };
-      sender_ = resources_.send_window->add_sender(upload_->order, std::exchange(granted_bytes_, 0), on_grant);
+      sender_ = resources_.send_window->add_sender(upload_->order, std::exchange(granted_bytes_, 0), on_grant,
+                                                   &upload_->has_slow_server);
       if (!request_grant()) return;
     }
     acquire_stream();
