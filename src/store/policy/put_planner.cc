@@ -7,6 +7,21 @@ namespace {
 
 constexpr Duration kMaxAcknowledgementAge = std::chrono::seconds(2);
 
+// Returns, by failure domain, whether several of its nodes are late. A fragment's other candidate is usually in the
+// same rack, so a fault of that rack would delay its hedge as well.
+std::vector<bool> find_late_racks(const PlacementMap& map, const NodeHealth& health) {
+  std::vector<size_t> sizes(map.members().size());
+  std::vector<size_t> late_counts(sizes.size());
+  for (const NodeIndex node : map.list_serving_nodes()) {
+    ++sizes[map.get_failure_domain(node)];
+    late_counts[map.get_failure_domain(node)] += health.get_condition(node).has_stragglers;
+  }
+  std::vector<bool> is_late(sizes.size());
+  for (size_t rack = 0; rack < sizes.size(); ++rack)
+    is_late[rack] = late_counts[rack] >= std::max<size_t>(2, sizes[rack] / 8);
+  return is_late;
+}
+
 }  // namespace
 
 void PutPlanner::begin_round(const PlacementMap& map) {
@@ -69,8 +84,12 @@ std::vector<PutPlanner::Action> PutPlanner::plan_requests() {
     };
     if (has_pending_attempt([](const Attempt& attempt) { return attempt.progress.is_running(); })) continue;
     const bool is_hedge = has_pending_attempt([](const Attempt&) { return true; });
-    const auto is_in_timely_rack = [&](NodeIndex node) { return is_healthy(node) && !is_in_late_rack(node); };
-    NodeIndex node = is_hedge ? select_node(index, is_in_timely_rack) : kNoNode;
+    NodeIndex node = kNoNode;
+    if (is_hedge) {
+      const std::vector<bool> is_late = find_late_racks(*map_, health_);
+      node = select_node(
+          index, [&](NodeIndex other) { return !is_late[map_->get_failure_domain(other)] && is_healthy(other); });
+    }
     if (node == kNoNode) node = select_node(index, is_healthy);
     if (node == kNoNode && !has_pending_attempt([&](const Attempt& attempt) { return is_usable(attempt.node); })) {
       node = select_node(index, is_usable);
@@ -95,18 +114,6 @@ std::vector<NodeIndex> PutPlanner::list_occupied_nodes(size_t index) const {
     if (map_->get_failure_domain(attempt.node) != map_->get_failure_domain(target)) nodes.push_back(attempt.node);
   }
   return nodes;
-}
-
-// A fragment's other candidate is usually in the same rack, so a fault of that rack would delay its hedge as well.
-bool PutPlanner::is_in_late_rack(NodeIndex node) const {
-  size_t rack_size = 0;
-  size_t late_count = 0;
-  for (const NodeIndex other : map_->list_serving_nodes()) {
-    if (map_->get_failure_domain(other) != map_->get_failure_domain(node)) continue;
-    ++rack_size;
-    late_count += health_.get_condition(other).has_stragglers;
-  }
-  return late_count >= std::max<size_t>(2, rack_size / 8);
 }
 
 bool PutPlanner::keeps_rack_spread(NodeIndex node, std::span<const NodeIndex> occupied) const {

@@ -59,7 +59,6 @@ class PutPlanner {
   size_t count_code_nodes(size_t max_count) const;
   ErasureScheme select_scheme() const;
   std::vector<NodeIndex> list_occupied_nodes(size_t index) const;
-  bool is_in_late_rack(NodeIndex node) const;
   bool keeps_rack_spread(NodeIndex node, std::span<const NodeIndex> occupied) const;
   bool can_keep_rack_spread(std::span<const NodeIndex> occupied) const;
   NodeIndex select_node(size_t index, const std::function<bool(NodeIndex)>& is_eligible) const;

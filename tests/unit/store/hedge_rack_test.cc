@@ -55,5 +55,28 @@ TEST(HedgeRacks, OverdueAttemptStillCountsInItsRack) {
   EXPECT_GT(checked_count, 2000);
 }
 
+TEST(HedgeRacks, HedgeLeavesARackOnlyIfTwoOfItsNodesAreLate) {
+  const PlacementMap map = make_map_with_alternates(24, 4);
+  const ManualClock clock;
+  std::array<size_t, 2> same_rack_counts{};
+  for (uint32_t group = 0; group < 200; ++group) {
+    NodeHealth health(clock);
+    PutPlanner planner(health, clock, make_layout(group / 2, kScheme));
+    planner.begin_round(map);
+    const NodeIndex late_node = planner.plan_requests().front().node;
+    const auto is_in_rack = [&](NodeIndex node) {
+      return map.get_failure_domain(node) == map.get_failure_domain(late_node);
+    };
+    std::vector<NodeIndex> others = map.list_serving_nodes();
+    std::erase_if(others, [&](NodeIndex node) { return node == late_node || !is_in_rack(node); });
+    health.record_straggler(late_node, 24);
+    if (group % 2 == 1) health.record_straggler(others.front(), 24);
+    planner.update_request(0, {RequestState::kOverdue});
+    same_rack_counts.at(group % 2) += is_in_rack(planner.plan_requests().at(0).node);
+  }
+  EXPECT_GT(same_rack_counts[0], 50);
+  EXPECT_EQ(same_rack_counts[1], 0);
+}
+
 }  // namespace
 }  // namespace sparsefs::store
