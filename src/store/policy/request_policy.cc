@@ -163,7 +163,8 @@ bool RequestPolicy::detect_stall(const TrackedRequest& request, bool is_comparab
   }
   if (request.operation != Operation::kPut || !is_comparable) return false;
   if (has_stalled && age > threshold + kStallDelay) return true;
-  return request.weighted_age > threshold + kStallDelay && age > threshold / 3 + kStallDelay &&
+  const bool is_link_underused = health_.get_unacknowledged_bytes() < max_unacknowledged_bytes_ / 2;
+  return is_link_underused && request.weighted_age > threshold + kStallDelay && age > threshold / 3 + kStallDelay &&
          !health_.get_condition(request.node).is_busy;
 }
 
