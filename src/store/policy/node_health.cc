@@ -31,6 +31,8 @@ constexpr Duration kNearlyFullLifetime = 5min;
 constexpr Duration kMaxPingSample = 2s;  // The reply of a node that was paused says nothing about the load.
 constexpr double kLatencyWeight = 1.0 / 16;
 constexpr double kPutWeight = 1.0 / 8;
+constexpr double kUploadDecay = 1 - 1.0 / 256;
+constexpr double kMaxDrainSeconds = 3600;
 constexpr double kRetryTokensPerSuccess = 0.1;
 constexpr double kHedgeTokensPerSuccess = 0.01;
 constexpr double kMaxHedgeTokens = 8;
@@ -87,9 +89,11 @@ PutLoad NodeHealth::get_put_load(NodeIndex node) const {
   return {clock_.now() < state.nearly_full_until, state.unacknowledged_bytes * seconds_per_byte};
 }
 
-uint64_t NodeHealth::get_unacknowledged_bytes() const {
+Deadline NodeHealth::estimate_drain_time() const {
   MutexLock lock(mutex_);
-  return unacknowledged_bytes_;
+  if (ended_put_bytes_ == 0) return Deadline::max();
+  const double seconds = std::min(unacknowledged_bytes_ * upload_seconds_ / ended_put_bytes_, kMaxDrainSeconds);
+  return clock_.now() + std::chrono::ceil<SteadyClock::duration>(Seconds(seconds));
 }
 
 bool NodeHealth::is_ping_overdue(const Node& node, Duration allowance) const {
@@ -170,6 +174,7 @@ void NodeHealth::record_start(NodeIndex node, uint64_t put_size) {
   ++state.running_request_count;
   ++running_request_count_;
   state.unacknowledged_bytes += put_size;
+  if (unacknowledged_bytes_ == 0) upload_time_ = clock_.now();
   unacknowledged_bytes_ += put_size;
 }
 
@@ -184,6 +189,9 @@ void NodeHealth::record_end(NodeIndex node, uint64_t put_size) {
   }
   state.unacknowledged_bytes -= put_size;
   unacknowledged_bytes_ -= put_size;
+  const SteadyClock::time_point now = clock_.now();
+  ended_put_bytes_ = ended_put_bytes_ * kUploadDecay + put_size;
+  upload_seconds_ = upload_seconds_ * kUploadDecay + Seconds(now - std::exchange(upload_time_, now)).count();
 }
 
 void NodeHealth::record_success(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start) {

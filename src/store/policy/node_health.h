@@ -62,8 +62,8 @@ class NodeHealth {
 
   NodeCondition get_condition(NodeIndex node) const;
   PutLoad get_put_load(NodeIndex node) const;
-  // Of the running puts to all nodes.
-  uint64_t get_unacknowledged_bytes() const;
+  // When all running puts would end at this client's recent rate, or the maximum if that is unknown.
+  Deadline estimate_drain_time() const;
 
   // The age past which a request of the class is a straggler. `sibling_latency` is that of a request sent with it.
   SteadyClock::duration get_straggler_threshold(const RequestClass& request_class,
@@ -180,6 +180,10 @@ class NodeHealth {
   SteadyClock::duration mean_ping_latency_ GUARDED_BY(mutex_){};
   size_t running_request_count_ GUARDED_BY(mutex_) = 0;
   uint64_t unacknowledged_bytes_ GUARDED_BY(mutex_) = 0;
+  // Decaying sums over the puts that have ended: their bytes, and the time during which any was running.
+  double ended_put_bytes_ GUARDED_BY(mutex_) = 0;
+  double upload_seconds_ GUARDED_BY(mutex_) = 0;
+  SteadyClock::time_point upload_time_ GUARDED_BY(mutex_);  // Up to which `upload_seconds_` counts.
   double retry_tokens_ GUARDED_BY(mutex_) = kMaxRetryTokens;
   double failover_tokens_ GUARDED_BY(mutex_) = kInitialFailoverTokens;
   double hedge_tokens_ GUARDED_BY(mutex_) = 0;

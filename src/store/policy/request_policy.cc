@@ -8,7 +8,6 @@ using namespace std::chrono_literals;
 constexpr int kMaxNodeFailures = 6;
 constexpr int kMaxTransportFailures = 2;  // The first may be a pooled connection to a process that has restarted.
 constexpr int kMaxTimeoutDoublings = 3;
-constexpr double kMaxAgeWeight = 8;
 // A request this old starts a ping, unless its age is typical: an overloaded fleet would otherwise ping for each one.
 constexpr Duration kProbeAge = 200ms;
 // Without a hedge token, a straggler at a node that is otherwise healthy is hedged only this long after its threshold.
@@ -37,12 +36,14 @@ RequestId RequestPolicy::add_request(const Request& request) {
 void RequestPolicy::begin_attempt(TrackedRequest& request) {
   request.retry_time.reset();
   request.attempt_start = clock_.now();
+  request.drain_time = Deadline::max();
   request.attempt_deadline = compute_attempt_deadline(request);
 }
 
 void RequestPolicy::postpone_attempt(RequestId id, SteadyClock::time_point time) {
   TrackedRequest& request = requests_[id];
   const SteadyClock::duration delay = time - request.attempt_start;
+  if (delay > 0s) request.drain_time = Deadline::max();
   request.first_start += delay;
   request.attempt_start += delay;
   request.attempt_deadline += delay;
@@ -58,7 +59,8 @@ RequestPolicy::Action RequestPolicy::poll_request(RequestId id) {
   TrackedRequest& request = requests_[id];
   Action action;
   const NodeCondition condition = health_.get_condition(request.node);
-  update_weighted_age(request);
+  if (request.operation == Operation::kPut)
+    request.drain_time = std::min(request.drain_time, health_.estimate_drain_time());
   if (request.retry_time && *request.retry_time <= clock_.now()) {
     action.sends_attempt = true;
     begin_attempt(request);
@@ -74,7 +76,7 @@ RequestPolicy::Action RequestPolicy::poll_request(RequestId id) {
   }
   if (!request.was_suspect_at_start && condition.is_listed) request.needs_hedge = true;
   evaluate_latency(request, action);
-  action.has_slow_node = request.needs_hedge && condition.has_stragglers;
+  action.has_slow_node = request.needs_hedge && condition.is_suspect;
   action.next_poll_time = std::min(action.next_poll_time, request.retry_time.value_or(Deadline::max()));
   return action;
 }
@@ -88,7 +90,6 @@ void RequestPolicy::record_failure(RequestId id, ErrorCode code, ReplySource sou
   TrackedRequest& request = requests_[id];
   if (std::exchange(request.is_restarting, false) && source == ReplySource::kTransport && !request.has_timed_out) {
     request.retry_time = request.first_start = clock_.now();
-    request.weighted_age = {};
     request.is_straggler = request.has_stalled = request.needs_hedge = false;
     return;
   }
@@ -140,17 +141,6 @@ bool RequestPolicy::has_succeeded_in_class(const RequestClass& request_class) co
   });
 }
 
-// Most of a put's usual latency is spent in sharing this client's link. With fewer others, it should end sooner.
-void RequestPolicy::update_weighted_age(TrackedRequest& request) {
-  if (request.operation != Operation::kPut) return;
-  const uint64_t size = std::max<uint64_t>(1, health_.get_unacknowledged_bytes());
-  max_unacknowledged_bytes_ = std::max(max_unacknowledged_bytes_, size);
-  const SteadyClock::time_point now = clock_.now();
-  const SteadyClock::duration elapsed = now - std::max(request.first_start, std::exchange(request.last_poll_time, now));
-  const double weight = std::min(kMaxAgeWeight, static_cast<double>(max_unacknowledged_bytes_) / size);
-  if (elapsed > 0s) request.weighted_age += std::chrono::floor<SteadyClock::duration>(elapsed * weight);
-}
-
 // A disk can hang while its node answers pings. Such a node completes nothing, whereas an overloaded one is only late.
 bool RequestPolicy::detect_stall(const TrackedRequest& request, bool is_comparable) const {
   const SteadyClock::duration age = clock_.now() - request.first_start;
@@ -163,8 +153,8 @@ bool RequestPolicy::detect_stall(const TrackedRequest& request, bool is_comparab
   }
   if (request.operation != Operation::kPut || !is_comparable) return false;
   if (has_stalled && age > threshold + kStallDelay) return true;
-  const bool is_link_underused = health_.get_unacknowledged_bytes() < max_unacknowledged_bytes_ / 2;
-  return is_link_underused && request.weighted_age > threshold + kStallDelay && age > threshold / 3 + kStallDelay &&
+  // Most of a put's usual latency is spent in sharing this client's link. Once that is idle, the node is the delay.
+  return clock_.now() - kStallDelay > request.drain_time && age > threshold / 3 + kStallDelay &&
          !health_.get_condition(request.node).is_busy;
 }
 

@@ -67,9 +67,7 @@ class RequestPolicy {
     int failure_count = 0;
     State state = State::kPending;
     ErrorCode error_code = ErrorCode::kUnavailable;
-    // The age that it would have if this client's link had stayed as busy as it was at most during the call.
-    SteadyClock::duration weighted_age{};
-    SteadyClock::time_point last_poll_time;
+    Deadline drain_time = Deadline::max();  // The earliest of NodeHealth::estimate_drain_time() since it was sent.
     bool is_straggler = false;
     bool has_stalled = false;
     bool is_restarting = false;  // The attempt is cancelled, because its connection is dead.
@@ -82,7 +80,6 @@ class RequestPolicy {
   Deadline compute_attempt_deadline(const TrackedRequest& request) const;
   bool schedule_retry(TrackedRequest& request, ReplySource source);
   bool has_succeeded_in_class(const RequestClass& request_class) const;
-  void update_weighted_age(TrackedRequest& request);
   bool detect_stall(const TrackedRequest& request, bool is_comparable) const;
   bool should_hedge(const TrackedRequest& request, SteadyClock::duration threshold, bool is_comparable);
   void evaluate_latency(TrackedRequest& request, Action& action);
@@ -93,8 +90,7 @@ class RequestPolicy {
   const int round_;
   std::minstd_rand random_;
   std::deque<TrackedRequest> requests_;
-  uint64_t max_unacknowledged_bytes_ = 0;  // Of this client, during the call.
-  SteadyClock::duration max_latency_{};    // The maximum over the successful attempts.
+  SteadyClock::duration max_latency_{};  // The maximum over the successful attempts.
 };
 
 }  // namespace sparsefs::store

@@ -57,22 +57,19 @@ TEST_F(RequestPolicyTest, PutAtAStalledNodeIsHedgedSoonUnlessTheNodeReportsAQueu
 }
 
 TEST_F(RequestPolicyTest, PutIsHedgedSoonerOnceTheOtherUploadsHaveEnded) {
-  const auto measure_delay = [&](NodeIndex node, uint64_t ended_bytes) {
+  const auto measure_delay = [&](NodeIndex node, uint64_t remaining_bytes) {
     const SteadyClock::time_point start = clock.now();
-    health.record_start(node, kMiB);
-    health.record_start(node, 15 * kMiB);
+    health.record_start(node, 16 * kMiB + remaining_bytes);
     const RequestId id = add_put(node);
-    policy.poll_request(id);
     clock.advance(400ms);
-    policy.poll_request(id);
     finish_put(add_put(node), node, start);
-    health.record_end(node, ended_bytes);
+    health.record_end(node, 16 * kMiB);
     const auto delay = poll_until(id, [&](const auto&) { return policy.needs_hedge(id); });
-    health.record_end(node, 16 * kMiB - ended_bytes);
+    health.record_end(node, remaining_bytes);
     return delay;
   };
-  EXPECT_GT(measure_delay(0, kMiB), 800ms);
-  EXPECT_LT(measure_delay(1, 15 * kMiB), 350ms);
+  EXPECT_LT(measure_delay(0, kMiB), 350ms);
+  EXPECT_GT(measure_delay(1, 64 * kMiB), 1s);
 }
 
 TEST_F(RequestPolicyTest, ShortFragmentIsComparedWithItsLargerSiblings) {
