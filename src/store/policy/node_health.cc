@@ -35,6 +35,7 @@ constexpr double kUploadDecay = 1 - 1.0 / 256;
 constexpr double kMaxDrainSeconds = 3600;
 constexpr double kRetryTokensPerSuccess = 0.1;
 constexpr double kHedgeTokensPerSuccess = 0.01;
+constexpr double kReservedFailoverTokens = 48;
 constexpr double kMaxHedgeTokens = 8;
 constexpr double kFailoverTokensPerSuccess = 0.05;
 
@@ -360,6 +361,11 @@ bool NodeHealth::try_consume_retry_token() {
 bool NodeHealth::try_consume_hedge_token() {
   MutexLock lock(mutex_);
   return try_consume_token(hedge_tokens_);
+}
+
+bool NodeHealth::try_consume_spare_token() {
+  MutexLock lock(mutex_);
+  return failover_tokens_ > kReservedFailoverTokens && try_consume_token(failover_tokens_);
 }
 
 bool NodeHealth::try_consume_failover_token() {

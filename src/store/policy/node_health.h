@@ -113,6 +113,8 @@ class NodeHealth {
   bool try_consume_hedge_token();
   // 20 successes earn one hedge at a suspect node. The saved tokens cover the requests in flight when a rack fails.
   bool try_consume_failover_token();
+  // The same tokens, for a hedge on weaker evidence. It leaves most of the saved ones for a real fault.
+  bool try_consume_spare_token();
   ReadHedgeBudget& read_hedge_budget() { return read_hedge_budget_; }
 
  private:

@@ -90,7 +90,7 @@ void RequestPolicy::record_failure(RequestId id, ErrorCode code, ReplySource sou
   TrackedRequest& request = requests_[id];
   if (std::exchange(request.is_restarting, false) && source == ReplySource::kTransport && !request.has_timed_out) {
     request.retry_time = request.first_start = clock_.now();
-    request.is_straggler = request.has_stalled = request.needs_hedge = false;
+    request.is_straggler = request.has_stalled = request.has_outlasted_uploads = request.needs_hedge = false;
     return;
   }
   if (code == ErrorCode::kUnavailable && !request.has_timed_out && schedule_retry(request, source)) return;
@@ -143,18 +143,20 @@ bool RequestPolicy::has_succeeded_in_class(const RequestClass& request_class) co
 
 // A disk can hang while its node answers pings. Such a node completes nothing, whereas an overloaded one is only late.
 bool RequestPolicy::detect_stall(const TrackedRequest& request, bool is_comparable) const {
-  const SteadyClock::duration age = clock_.now() - request.first_start;
-  const SteadyClock::duration threshold = health_.get_straggler_threshold(request.request_class, {});
-  const bool has_stalled = health_.has_stalled(request.node, request.request_class, request.first_start);
-  if (request.operation == Operation::kGet) {
-    if (is_comparable) return has_stalled && age > threshold + kStallDelay;
-    return has_stalled && age > threshold + kLoneGetHedgeDelay &&
-           health_.has_fast_ping(request.node, request.first_start);
-  }
-  if (request.operation != Operation::kPut || !is_comparable) return false;
-  if (has_stalled && age > threshold + kStallDelay) return true;
-  // Most of a put's usual latency is spent in sharing this client's link. Once that is idle, the node is the delay.
-  return clock_.now() - kStallDelay > request.drain_time && age > threshold / 3 + kStallDelay &&
+  const bool is_get = request.operation == Operation::kGet;
+  if (!is_get && request.operation != Operation::kPut) return false;
+  if (!health_.has_stalled(request.node, request.request_class, request.first_start)) return false;
+  const SteadyClock::duration excess =
+      clock_.now() - request.first_start - health_.get_straggler_threshold(request.request_class, {});
+  if (is_comparable) return excess > kStallDelay;
+  return is_get && excess > kLoneGetHedgeDelay && health_.has_fast_ping(request.node, request.first_start);
+}
+
+// Most of a put's usual latency is spent in sharing this client's link. Once that is idle, the node is the delay.
+bool RequestPolicy::outlasts_uploads(const TrackedRequest& request) const {
+  const SteadyClock::time_point time = clock_.now() - kStallDelay;
+  return time > request.drain_time &&
+         time - request.first_start > health_.get_straggler_threshold(request.request_class, {}) / 3 &&
          !health_.get_condition(request.node).is_busy;
 }
 
@@ -173,6 +175,7 @@ bool RequestPolicy::should_hedge(const TrackedRequest& request, SteadyClock::dur
       ((age >= threshold || is_late_put) && condition.is_suspect)) {
     return request.was_suspect_at_start || condition.is_unresponsive || health_.try_consume_failover_token();
   }
+  if (request.has_outlasted_uploads && health_.try_consume_spare_token()) return true;
   return request.is_straggler && health_.try_consume_hedge_token();
 }
 
@@ -193,12 +196,15 @@ void RequestPolicy::evaluate_latency(TrackedRequest& request, Action& action) {
                              has_succeeded_in_class(request.request_class);
   if (age >= threshold && is_comparable && !request.is_straggler && !is_long_operation(request.operation)) {
     request.is_straggler = true;
-    health_.record_straggler(request.node, active_node_count_);
+    if (!request.has_outlasted_uploads) health_.record_straggler(request.node, active_node_count_);
   }
   if (!request.has_stalled && detect_stall(request, is_comparable)) {
     request.has_stalled = true;
-    health_.record_straggler(request.node, active_node_count_,
-                             health_.has_stalled(request.node, request.request_class, request.first_start));
+    health_.record_straggler(request.node, active_node_count_, /*has_stalled=*/true);
+  }
+  if (is_comparable && !request.has_outlasted_uploads && outlasts_uploads(request)) {
+    request.has_outlasted_uploads = true;
+    if (!request.is_straggler) health_.record_straggler(request.node, active_node_count_);
   }
   request.needs_hedge = request.needs_hedge || should_hedge(request, threshold, is_comparable);
 }

@@ -70,6 +70,7 @@ class RequestPolicy {
     Deadline drain_time = Deadline::max();  // The earliest of NodeHealth::estimate_drain_time() since it was sent.
     bool is_straggler = false;
     bool has_stalled = false;
+    bool has_outlasted_uploads = false;
     bool is_restarting = false;  // The attempt is cancelled, because its connection is dead.
     bool has_restarted = false;
     bool needs_hedge = false;
@@ -81,6 +82,7 @@ class RequestPolicy {
   bool schedule_retry(TrackedRequest& request, ReplySource source);
   bool has_succeeded_in_class(const RequestClass& request_class) const;
   bool detect_stall(const TrackedRequest& request, bool is_comparable) const;
+  bool outlasts_uploads(const TrackedRequest& request) const;
   bool should_hedge(const TrackedRequest& request, SteadyClock::duration threshold, bool is_comparable);
   void evaluate_latency(TrackedRequest& request, Action& action);
 
