@@ -168,11 +168,7 @@ bool RequestPolicy::should_hedge(const TrackedRequest& request, SteadyClock::dur
   const bool is_small_get = request.operation == Operation::kGet && request.request_class.size_exponent == 0;
   if (is_small_get && age > threshold + kLoneGetHedgeDelay) return true;
   if (request.is_straggler && age > 2 * threshold + kLoneStragglerDelay) return true;
-  // A put at a node that has become suspect gets no allowance for the variance of healthy nodes.
-  const bool is_late_put = request.operation == Operation::kPut && !request.was_suspect_at_start &&
-                           !condition.is_busy && age >= threshold / 2;
-  if (request.has_stalled || (is_comparable && condition.is_down) ||
-      ((age >= threshold || is_late_put) && condition.is_suspect)) {
+  if (request.has_stalled || (is_comparable && condition.is_down) || (age >= threshold && condition.is_suspect)) {
     return request.was_suspect_at_start || condition.is_unresponsive || health_.try_consume_failover_token();
   }
   if (request.has_outlasted_uploads && health_.try_consume_spare_token()) return true;
