@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/keys.h"
+#include "net/retry.h"
 
 namespace sparsefs::store {
 namespace {
@@ -12,6 +13,14 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxPlacementMapSize = kMiB;  // Below etcd's request limit.
 constexpr Duration kMinRefreshInterval = 250ms;
 constexpr Duration kRefreshTimeout = 5s;
+
+// Every process learns of a new version at once, and both the map and the number of hosts grow with the store.
+Duration draw_refresh_delay(size_t member_count) {
+  constexpr int64_t kMaxUndelayedMemberCount = 64;
+  const Duration limit =
+      std::clamp<Duration>((static_cast<int64_t>(member_count) - kMaxUndelayedMemberCount) * 10ms, 0ms, 5s);
+  return Duration(std::uniform_int_distribution<int64_t>(0, limit.count())(net::get_jitter_generator()));
+}
 
 bool allows_alternates(etcd::KeyValueStore& etcd) { return etcd.get_format_version() >= 3; }
 
@@ -92,7 +101,7 @@ void PlacementCache::run_refresh_loop(Duration poll_interval, const std::stop_to
       while (!is_refresh_requested_ && changed_.wait_until(mutex_, next_poll)) continue;
       is_refresh_requested_ = false;
     }
-    if (stop_token.stop_requested()) return;
+    if (!sleep_unless_stopped(draw_refresh_delay(get_map()->members().size()), stop_token)) return;
     const Status status = refresh(0ms, {make_deadline(kRefreshTimeout), Priority::kDemandRead, stop_token});
     if (!status && was_successful && !stop_token.stop_requested()) {
       spdlog::warn("cannot refresh the placement map: {}", status.error().message);

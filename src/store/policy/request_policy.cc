@@ -76,7 +76,7 @@ RequestPolicy::Action RequestPolicy::poll_request(RequestId id) {
   }
   if (!request.was_suspect_at_start && condition.is_listed) request.needs_hedge = true;
   evaluate_latency(request, action);
-  action.has_slow_node = request.needs_hedge && condition.is_suspect;
+  action.has_slow_node = request.needs_hedge || request.is_straggler || request.has_outlasted_uploads;
   action.next_poll_time = std::min(action.next_poll_time, request.retry_time.value_or(Deadline::max()));
   return action;
 }
@@ -154,10 +154,11 @@ bool RequestPolicy::detect_stall(const TrackedRequest& request, bool is_comparab
 
 // Most of a put's usual latency is spent in sharing this client's link. Once that is idle, the node is the delay.
 bool RequestPolicy::outlasts_uploads(const TrackedRequest& request) const {
-  const SteadyClock::time_point time = clock_.now() - kStallDelay;
-  return time > request.drain_time &&
-         time - request.first_start > health_.get_straggler_threshold(request.request_class, {}) / 3 &&
-         !health_.get_condition(request.node).is_busy;
+  const SteadyClock::time_point now = clock_.now();
+  if (now - kStallDelay <= request.drain_time || health_.get_condition(request.node).is_busy) return false;
+  const SteadyClock::duration usual_latency = health_.get_straggler_threshold(request.request_class, {}) / 3;
+  return now - request.first_start > usual_latency + kStallDelay &&
+         health_.estimate_drain_time() - now < usual_latency / 2;
 }
 
 // Consumes a token if the answer depends on one.
@@ -168,7 +169,8 @@ bool RequestPolicy::should_hedge(const TrackedRequest& request, SteadyClock::dur
   const bool is_small_get = request.operation == Operation::kGet && request.request_class.size_exponent == 0;
   if (is_small_get && age > threshold + kLoneGetHedgeDelay) return true;
   if (request.is_straggler && age > 2 * threshold + kLoneStragglerDelay) return true;
-  if (request.has_stalled || (is_comparable && condition.is_down) || (age >= threshold && condition.is_suspect)) {
+  const bool is_late = age >= threshold || (!request.was_suspect_at_start && clock_.now() > request.drain_time);
+  if (request.has_stalled || (is_comparable && condition.is_down) || (is_late && condition.is_suspect)) {
     return request.was_suspect_at_start || condition.is_unresponsive || health_.try_consume_failover_token();
   }
   if (request.has_outlasted_uploads && health_.try_consume_spare_token()) return true;
@@ -200,7 +202,8 @@ void RequestPolicy::evaluate_latency(TrackedRequest& request, Action& action) {
   }
   if (is_comparable && !request.has_outlasted_uploads && outlasts_uploads(request)) {
     request.has_outlasted_uploads = true;
-    if (!request.is_straggler) health_.record_straggler(request.node, active_node_count_);
+    const bool has_stalled = health_.has_stalled(request.node, request.request_class, request.first_start);
+    if (!request.is_straggler) health_.record_straggler(request.node, active_node_count_, has_stalled);
   }
   request.needs_hedge = request.needs_hedge || should_hedge(request, threshold, is_comparable);
 }
