@@ -23,6 +23,29 @@ Result<bool> EmptyFileGuard::needs_direct_reads(KernelInode& node, const Caller&
   return TRY(find_unpublished_mount(node, /*is_for_writer=*/false, caller)).has_value();
 }
 
+Result<bool> EmptyFileGuard::lacks_closed_edit(KernelInode& node, const Caller& caller) {
+  const InodeState state = inodes_.get_state(node);
+  if (node.is_virtual() || !state.open.file || !may_have_first_save(state.inode) ||
+      state.open.file->get_state().is_dirty)
+    return false;
+  return convert_io_result(has_edit_of_first_save(environment_.services.directory_tree.get_etcd(), state.inode,
+                                                  environment_.contexts.make_caller_context(caller.stop_token)));
+}
+
+Status EmptyFileGuard::check_read(FileHandle& handle, const Caller& caller) {
+  if (!handle.may_lack_edit()) return {};
+  if (!TRY(lacks_closed_edit(*handle.get_node(), caller))) {
+    handle.set_may_lack_edit(false);
+    return {};
+  }
+  auto error = make_error(ErrorCode::kIo,
+                          "inode {} has the policy commit=fsync, was never synced, and lacks a later edit. Restore its "
+                          "draft, sync the file to keep its head, or save it again",
+                          inodes_.get_inode(*handle.get_node()).id);
+  spdlog::warn("a read fails: {}", error.error().message);
+  return error;
+}
+
 Status EmptyFileGuard::check_empty_read(const FileHandle& handle, const Caller& caller) {
   KernelInode& node = *handle.get_node();
   const auto mount_name = TRY(find_unpublished_mount(node, is_open_for_writing(handle.get_open_flags()), caller));
