@@ -50,6 +50,41 @@ oversubscribed switches would do the same.
 With that limit off, 15 to 17 nodes with 12+3 that shared 32 busy cores reached a median of 91 to 155 MiB/s each, and took 16 to 23 ms of CPU for a chunk. They rebuilt a node of a 4 GiB store in 2.9 to 4.3 s,
 against 7.6 to 10.2 s before, which ran at twice the load average. The 232 MiB/s would take about one core of each node, and have not been measured.
 
+## A window on delay replaces the batches
+
+With a sixth of the bandwidth, an idle cluster used 13% of its links, and yet the bursts of whole chunks cost the cycle's p99 a fifth. Both follow from measuring by bursts.
+
+A node now limits its repair bytes in flight, and adapts the limit to the latency of each fragment's get above the lowest one. It aims at 100 ms while no host has used the
+node for 2 s, and otherwise at 10 ms. The hosts' own windows accept 400 ms, so they displace repair. On a slow link, one fragment already takes longer than 10 ms, so there the node
+fetches one at a time and pauses for a multiple of the excess. The limit of `rebuild_time` now applies only beside hosts.
+
+`python -m bench.time_rebuild idle loaded`: one of 30 nodes with 12+3 and links of 110 Mbit/s. One run each on a loaded machine, where a period has 50 to 140 cycles, so its p99 is the slowest or
+the second slowest. The share is the time that the links need over the time taken.
+
+| Pacing | Idle: seconds, share | At 55% load: share | Cycle p50, healthy and during the rebuild | p99 |
+|---|---|---|---|---|
+| Batches | 34.0, 13% | 8.7% | 1.59, 1.75 s | 1.85, 2.26 s |
+| The window; a pause of half the excess | 7.0, 62% | 31% | 1.61, 1.74 s | 1.83, 2.27 s |
+| A pause of twice the excess | | 25% | 1.58, 1.63 s | 1.78, 1.92 s |
+| **Three times** | REBUILD_ROW |
+
+Idle, the rest of the time goes to noticing the death, to three scans, and to the last shards: a node has only 14 chunks to rebuild here. The window's size on fast links and real disks was not measured.
+
+## A code with cheaper repair
+
+Calculated for 12 data fragments; none was built.
+
+| Code | Fragments read for a lost one, on average | Bytes stored | Other cost |
+|---|---|---|---|
+| **Reed-Solomon, 12+3** | 12 | 1.25 | |
+| The same, with partial sums along a chain | 12 | 1.25 | It relieves the one node that collects. Here every node collects, so each link carries the same bytes as before |
+| Two local groups and two global parities | 6.75 | 1.33 | Every cycle takes 6.7% longer, a third of the allowance over its link time |
+| Piggybacks on two of the parities | 9.6 | 1.25 | A new format. A degraded read of a block in a fragment's second half also needs the first halves |
+| A Clay code with 14 helpers | 4.7 | 1.25 | A new format with 243 pieces of 1.4 KiB a fragment, so a degraded read of one block becomes hundreds of small ones |
+
+At 278 GiB/s, the local groups' parity adds 23 GiB/s for ever, to save 48 of the 118 TiB of a rebuild: 35 minutes of that parity. They pay only if a node dies more often than that.
+Piggybacks save a fifth, where pacing gave several times that with no new format. They are the next step if rebuilds across oversubscribed racks prove too slow.
+
 ## Order
 
 After a loss, a scan rebuilds only the chunks with no spare fragment, and reports the least number of spares among the others. The next scan takes those. That costs one more listing for each level,
