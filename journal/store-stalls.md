@@ -39,7 +39,18 @@ loss (2.7 link times against 2.3, over 120 seeds), and was removed. The first gu
 
 ## Result
 
-RESULT_TABLE
+The longest call in seconds, on a loaded machine; one or two runs each. The runs before are of release 0.4.0, or of the commit before these changes.
+
+| Fault | Call | Before | After |
+|---|---|---|---|
+| None | Cycle; cold read | 1.7 to 2.0; 0.1 to 0.3 | 1.9; 0.1 |
+| Hung disk | Cycle; cold read | 3.1, 4.1; 3.9, 6.8 | 1.9; 0.7 |
+| A rack that one host cannot reach | Cycle | 2.4, 2.9 | 2.5 |
+| A rack at a tenth of its links | Cycle | 2.7, 4.3 | 2.2, and the last row above |
+| Planned restarts | Cycle | 2.0, 2.2 | 1.9 |
+| The store's return | The end of a blocked cycle; of a small commit; of a read | 2.4, 3.0; 2.4, 6.0; 1.1, 3.6 | 2.8; 0.6; 0.4 |
+
+A blocked cycle still has up to 1.7 s of its own to send. The simulated fleet at 114% load sends no extra byte, before and after.
 
 ## What remains
 
