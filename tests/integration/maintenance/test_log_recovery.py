@@ -357,7 +357,7 @@ def test_new_anchor_ends_the_outage_after_the_loss_of_its_majority(start_cluster
     contents = publish_file(cluster.mounts[0] / "model", MIB)
     wait_until(lambda: run_status(cluster)["problems"] == [], "the last copy of each chunk")
     assert "is intact" in cluster.run_with_config("metadata", "recover", "--new-anchor", check=False).stderr
-    for name in ("store-0", "store-1"):
+    for name in ("maintenance-0", "store-0", "store-1"):  # Maintenance would move the anchor to the other half.
         cluster.kill(name)
     assert get_errno(publish_file, cluster.mounts[0] / "late", MIB) == errno.EIO
     if is_etcd_lost:
@@ -366,6 +366,7 @@ def test_new_anchor_ends_the_outage_after_the_loss_of_its_majority(start_cluster
     assert ("restore --from-store" in output) == is_etcd_lost
     if is_etcd_lost:
         restore_metadata(cluster, "--from-store")
+    cluster.restart("maintenance-0")
     late_contents = try_publication(cluster.mounts[0] / "late")
     lose_etcd_disks(cluster)
     restore_metadata(cluster, "--from-store")
