@@ -18,6 +18,7 @@ MODULES = {
     "edits": "time_edits",
     "readers": "time_readers",
     "cold-reads": "time_cold_reads",
+    "distribution": "time_distribution",
     "read-modify-write": "time_read_modify_write",
     "model-loading": "time_model_loading",
     "merge-fleet": "merge_fleet",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 
 #include "store/chunk_store.h"
 
@@ -12,23 +13,30 @@ using Ticket = uint64_t;
 inline constexpr Ticket kStoreTicket = 0;  // The fetch waits for no other host.
 inline constexpr Ticket kUnassignedTicket = UINT64_MAX;
 
+// What a running fetch shows to the hosts that wait for it. It keeps its values between the retries of one fill.
+struct FetchState {
+  std::atomic<Ticket> ticket = kUnassignedTicket;
+  // Receives the start of the range each time that more of it has arrived.
+  std::function<void(format::VerifiedBlocks)> publish_prefix;
+};
+
 // Where the block cache fetches missing blocks. Thread-safe.
 class BlockSource {
  public:
   virtual ~BlockSource() = default;
 
-  // Has the contract of ChunkStore::get(). Sets `ticket`, which keeps its value between the retries of one fill.
+  // Has the contract of ChunkStore::get(). Sets `state.ticket`.
   virtual Result<format::VerifiedBlocks> fetch(const format::ChunkRef& chunk, ByteRange range,
-                                               std::atomic<Ticket>& ticket, const CallContext& context) = 0;
+                                               FetchState& state, const CallContext& context) = 0;
 };
 
 class StoreSource : public BlockSource {
  public:
   explicit StoreSource(store::ChunkStore& store) : store_(store) {}
 
-  Result<format::VerifiedBlocks> fetch(const format::ChunkRef& chunk, ByteRange range, std::atomic<Ticket>& ticket,
+  Result<format::VerifiedBlocks> fetch(const format::ChunkRef& chunk, ByteRange range, FetchState& state,
                                        const CallContext& context) override {
-    ticket = kStoreTicket;
+    state.ticket = kStoreTicket;
     return store_.get(chunk, range, context);
   }
 

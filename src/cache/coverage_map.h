@@ -27,6 +27,12 @@ class CoverageMap {
   void remove(CoverageMap other) { bits_ &= ~other.bits_; }
   void intersect(CoverageMap other) { bits_ &= other.bits_; }
 
+  // Returns the length of the start of `range`, which is block-aligned, whose blocks are all in the set.
+  uint64_t get_prefix_length(ByteRange range) const {
+    const uint64_t block_count = std::countr_one(bits_ >> (range.offset / format::kBlockSize));
+    return std::min(range.length, block_count * format::kBlockSize);
+  }
+
   // Returns the maximal runs of blocks in offset order, clipped to `chunk_length`.
   std::vector<ByteRange> get_ranges(uint32_t chunk_length) const {
     std::vector<ByteRange> ranges;

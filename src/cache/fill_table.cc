@@ -38,7 +38,7 @@ struct FillTable::Fill {
   format::ChunkRef chunk;
   ByteRange range;
   std::shared_ptr<BlockSource> source;  // Released when the fetch ends.
-  std::atomic<Ticket> ticket = kUnassignedTicket;
+  FetchState fetch_state;
   std::stop_source stop_source;
   std::optional<std::stop_token> prefetch_token;  // Absent if a demand read created the fill.
   Pacing pacing = Pacing::kNone;
@@ -46,7 +46,7 @@ struct FillTable::Fill {
   FillList* list = nullptr;  // Null once removed from the index.
   FillList::iterator position;
   std::vector<Reader*> readers;
-  std::vector<ConditionVariable*> observers;  // Of wait_for_blocks(); they do not keep the fill running.
+  std::optional<format::VerifiedBlocks> prefix;  // What has arrived, while it runs.
   std::optional<Result<format::VerifiedBlocks>> result;
   SteadyClock::time_point start_time;
   SteadyClock::time_point finish_time;
@@ -197,31 +197,46 @@ void FillTable::cancel_stopped_prefetches() {
   start_queued_fills();
 }
 
-FillTable::Availability FillTable::wait_for_blocks(const format::ChunkRef& chunk, CoverageMap blocks, Ticket ticket,
+FillTable::Availability FillTable::wait_for_blocks(const format::ChunkRef& chunk, ByteRange range, Ticket ticket,
                                                    Deadline deadline) {
-  ConditionVariable fill_finished;
+  ConditionVariable changed;
   MutexLock lock(mutex_);
   while (true) {
-    CoverageMap missing = blocks;
-    missing.remove(disk_.get_coverage(chunk));
-    FillPointer unfinished;
-    for (const FillPointer& fill : get_fills(chunk)) {
-      if (!missing.overlaps(CoverageMap(fill->range))) continue;
-      missing.remove(CoverageMap(fill->range));
-      if (fill->result) continue;
-      // A fill with no ticket yet waits for no peer; the caller's next poll checks it again.
-      const Ticket fill_ticket = fill->ticket;
-      if (fill->list != &running_ || (fill_ticket != kUnassignedTicket && fill_ticket >= ticket)) {
-        return Availability::kAbsent;
-      }
-      unfinished = fill;
+    const Availability availability = get_availability(chunk, range, ticket);
+    if (availability.length > 0 || !availability.is_pending || SteadyClock::now() >= deadline) return availability;
+    const auto observer = observers_.emplace(chunk, &changed);
+    changed.wait_until(mutex_, deadline);
+    observers_.erase(observer);
+  }
+}
+
+FillTable::Availability FillTable::get_availability(const format::ChunkRef& chunk, ByteRange range, Ticket ticket) {
+  CoverageMap missing(range);
+  missing.remove(disk_.get_coverage(chunk));
+  CoverageMap pending;
+  for (const FillPointer& fill : get_fills(chunk)) {
+    if (fill->result) missing.remove(CoverageMap(fill->range));
+    if (fill->prefix) missing.remove(CoverageMap({fill->range.offset, fill->prefix->data().size()}));
+    // A fill with no ticket yet waits for no peer; the caller's next poll checks it again.
+    const Ticket fill_ticket = fill->fetch_state.ticket;
+    if (fill->list == &running_ && (fill_ticket == kUnassignedTicket || fill_ticket < ticket)) {
+      pending.add(CoverageMap(fill->range));
     }
-    if (!missing.empty()) return Availability::kAbsent;
-    if (!unfinished) return Availability::kPresent;
-    if (SteadyClock::now() >= deadline) return Availability::kPending;
-    unfinished->observers.push_back(&fill_finished);
-    fill_finished.wait_until(mutex_, deadline);
-    std::erase(unfinished->observers, &fill_finished);
+  }
+  if (missing.empty()) return {range.length};
+  const uint64_t end = missing.get_ranges(chunk.length).front().offset;
+  return {end - range.offset, pending.overlaps(CoverageMap({end, 1}))};
+}
+
+void FillTable::publish_prefix(Fill& fill, format::VerifiedBlocks prefix) {
+  MutexLock lock(mutex_);
+  fill.prefix = std::move(prefix);
+  notify_observers(fill.chunk);
+}
+
+void FillTable::notify_observers(const format::ChunkRef& chunk) {
+  for (auto [observer, end] = observers_.equal_range(chunk); observer != end; ++observer) {
+    observer->second->notify_one();
   }
 }
 
@@ -230,6 +245,9 @@ std::vector<format::VerifiedBlocks> FillTable::find_resident_blocks(const format
   MutexLock lock(mutex_);
   for (const FillPointer& fill : get_fills(chunk)) {
     if (fill->result && blocks.overlaps(CoverageMap(fill->range))) resident.push_back(**fill->result);
+    if (fill->prefix && blocks.overlaps(CoverageMap({fill->range.offset, fill->prefix->data().size()}))) {
+      resident.push_back(*fill->prefix);
+    }
   }
   return resident;
 }
@@ -337,11 +355,12 @@ void FillTable::start_fill(FillPointer fill) {
 void FillTable::run_fill(const FillPointer& fill) {
   const std::shared_ptr<BlockSource> source = std::move(fill->source);
   if (auto blocks = disk_.read_blocks(fill->chunk, fill->range)) return finish_fill(fill, *std::move(blocks));
+  fill->fetch_state.publish_prefix = std::bind_front(&FillTable::publish_prefix, this, std::ref(*fill));
   net::Backoff backoff;
   for (Duration timeout = kFirstPrefetchTimeout;; timeout = std::min(2 * timeout, kPrefetchLifetime)) {
     const std::optional<CallContext> context = make_fetch_context(*fill, timeout);
     if (!context) return finish_fill(fill, make_error(ErrorCode::kCancelled, "no reader needs the blocks"));
-    auto result = source->fetch(fill->chunk, fill->range, fill->ticket, *context);
+    auto result = source->fetch(fill->chunk, fill->range, fill->fetch_state, *context);
     if (!has_error_code(result, ErrorCode::kUnavailable)) return finish_fill(fill, std::move(result));
     if (fill->prefetch_token && SteadyClock::now() >= context->deadline) {
       suspend_prefetches(*fill);
@@ -410,6 +429,7 @@ void FillTable::finish_fill(const FillPointer& fill, Result<format::VerifiedBloc
     --running_demand_count_;
   }
   adjust_prefetch_limit(*fill, result.has_value());
+  fill->prefix.reset();
   fill->result = std::move(result);  // write_to_disk() reads it without the mutex.
   if (*fill->result && fill->list != nullptr) {
     move_fill(fill, fill->is_speculative ? &unread_ : &recently_read_);
@@ -423,7 +443,7 @@ void FillTable::finish_fill(const FillPointer& fill, Result<format::VerifiedBloc
     used_bytes_ -= fill->get_memory_size();
   }
   for (Reader* reader : fill->readers) reader->fill_finished_.notify_one();
-  for (ConditionVariable* observer : fill->observers) observer->notify_one();
+  notify_observers(fill->chunk);
   fetch_ended_.notify_all();
   start_queued_fills();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <optional>
 #include <unordered_map>
 
@@ -62,7 +63,12 @@ class FillTable {
     FillPointer delivered_;
   };
 
-  enum class Availability { kPresent, kPending, kAbsent };
+  struct Availability {
+    uint64_t length = 0;      // Of the start of the range that either tier has.
+    bool is_pending = false;  // The next block is being fetched.
+
+    bool operator==(const Availability&) const = default;
+  };
   // With kWaitForDisk, a prefetch does not evict blocks that wait for their write to the disk tier, unless that is
   // stuck.
   enum class Pacing { kNone, kWaitForDisk };
@@ -84,9 +90,11 @@ class FillTable {
   // Cancels all fetches, waits until they have ended, and fails those that are requested later.
   void stop_fetches() EXCLUDES(mutex_);
 
-  // Waits until either tier has all of `blocks`, but only for fills with a ticket below `ticket`. Starts no fill.
-  Availability wait_for_blocks(const format::ChunkRef& chunk, CoverageMap blocks, Ticket ticket, Deadline deadline)
+  // Waits until either tier has the first block of `range`, but only for a fill with a ticket below `ticket`. Starts
+  // no fill.
+  Availability wait_for_blocks(const format::ChunkRef& chunk, ByteRange range, Ticket ticket, Deadline deadline)
       EXCLUDES(mutex_);
+  // Includes what running fills have received so far.
   std::vector<format::VerifiedBlocks> find_resident_blocks(const format::ChunkRef& chunk, CoverageMap blocks)
       EXCLUDES(mutex_);
 
@@ -104,6 +112,9 @@ class FillTable {
   bool evict_until_free(FillList& list, uint64_t size, Pacing pacing) REQUIRES(mutex_);
   void start_fill(FillPointer fill) REQUIRES(mutex_);
   void run_fill(const FillPointer& fill) EXCLUDES(mutex_);
+  void publish_prefix(Fill& fill, format::VerifiedBlocks prefix) EXCLUDES(mutex_);
+  Availability get_availability(const format::ChunkRef& chunk, ByteRange range, Ticket ticket) REQUIRES(mutex_);
+  void notify_observers(const format::ChunkRef& chunk) REQUIRES(mutex_);
   void suspend_prefetches(Fill& timed_out_fill) EXCLUDES(mutex_);
   void adjust_prefetch_limit(const Fill& fill, bool has_succeeded) REQUIRES(mutex_);
   std::optional<CallContext> make_fetch_context(const Fill& fill, Duration prefetch_timeout) EXCLUDES(mutex_);
@@ -117,6 +128,8 @@ class FillTable {
 
   Mutex mutex_;  // Acquired before the locks of the disk tier's index and of the thread pools.
   std::unordered_map<format::ChunkRef, std::vector<FillPointer>, ChunkRefHasher> index_ GUARDED_BY(mutex_);
+  // The callers of wait_for_blocks(). They do not keep a fill running.
+  std::multimap<format::ChunkRef, ConditionVariable*> observers_ GUARDED_BY(mutex_);
   // Every indexed fill is in exactly one list, oldest first.
   FillList demand_queue_ GUARDED_BY(mutex_);
   FillList prefetch_queue_ GUARDED_BY(mutex_);

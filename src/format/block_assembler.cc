@@ -42,9 +42,9 @@ bool BlockAssembler::has_range(ByteRange range) const {
   return true;
 }
 
-VerifiedBlocks BlockAssembler::get_blocks() const {
-  CHECK(has_range(range_));
-  return {chunk_.key.id, block_hashes_, static_cast<uint32_t>(range_.offset), data_};
+VerifiedBlocks BlockAssembler::get_prefix(uint64_t length) const {
+  CHECK(has_range({range_.offset, length}));
+  return {chunk_.key.id, block_hashes_, static_cast<uint32_t>(range_.offset), data_.slice(0, length)};
 }
 
 }  // namespace sparsefs::format

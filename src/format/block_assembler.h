@@ -18,7 +18,9 @@ class BlockAssembler {
   Status add_part(const std::vector<Hash>& block_hashes, uint32_t offset, const Buffer& bytes);
   bool has_range(ByteRange range) const;
   // Requires has_range() of the whole range.
-  VerifiedBlocks get_blocks() const;
+  VerifiedBlocks get_blocks() const { return get_prefix(range_.length); }
+  // Requires has_range() of the first `length` bytes, which later calls of add_part() do not modify.
+  VerifiedBlocks get_prefix(uint64_t length) const;
 
  private:
   const ChunkRef chunk_;

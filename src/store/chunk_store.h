@@ -40,6 +40,8 @@ class ChunkStore {
   virtual std::unique_ptr<PreparedChunk> prepare_chunk(const BufferList& data);
   // True while a new put would only wait behind others that have not started. Does not block.
   virtual bool has_put_backlog() const { return false; }
+  // True while puts of data use the uplink, and for a moment after the last. Does not block.
+  virtual bool is_uploading() const { return false; }
   // The parity count of the configured code, if the store has one.
   virtual std::optional<uint64_t> get_parity_count() const { return std::nullopt; }
   // For a store that can be moved: returns an etcd sequence, at least `min_sequence`, at which the cluster used this

@@ -1,6 +1,11 @@
 #include "store/transfer_window.h"
 
 namespace sparsefs::store {
+namespace {
+
+constexpr Duration kIdleDelay{100};  // Spans the gaps between the transfers of one flush.
+
+}  // namespace
 
 TransferWindow::Progress::~Progress() {
   if (received_bytes_ == 0) return;
@@ -44,6 +49,8 @@ bool TransferWindow::acquire(uint64_t size, const CallContext& context) {
 void TransferWindow::release(uint64_t size, SteadyClock::duration latency, SteadyClock::duration target_latency) {
   if (WindowPolicy::is_exempt(size)) return;
   MutexLock lock(mutex_);
+  idle_time_ = make_deadline(kIdleDelay);
+  --running_count_;
   policy_.finish_transfer({size, latency, target_latency, !waiters_.empty()});
   limit_gauge_.Set(policy_.limit_bytes());
   admit_waiters();
@@ -54,6 +61,7 @@ void TransferWindow::admit_waiters() {
     Waiter& waiter = *waiters_.begin()->second;
     if (!policy_.try_start_transfer(waiter.size)) break;
     waiters_.erase(waiters_.begin());
+    ++running_count_;
     waiter.is_admitted = true;
     waiter.admitted.notify_one();
   }

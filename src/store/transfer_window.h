@@ -36,6 +36,8 @@ class TransferWindow {
   void release(uint64_t size, SteadyClock::duration latency, SteadyClock::duration target_latency) EXCLUDES(mutex_);
   // Whether more transfers wait than are needed to keep the window full.
   bool has_backlog() const { return has_backlog_; }
+  // Whether a transfer that is not exempt is running, or has just ended.
+  bool is_active() const { return running_count_ > 0 || SteadyClock::now() < idle_time_.load(); }
 
  private:
   struct Waiter {
@@ -48,6 +50,8 @@ class TransferWindow {
 
   prometheus::Gauge& limit_gauge_;
   std::atomic<bool> has_backlog_ = false;
+  std::atomic<size_t> running_count_ = 0;
+  std::atomic<Deadline> idle_time_;
   Mutex mutex_;
   std::multimap<Priority, Waiter*> waiters_ GUARDED_BY(mutex_);
   WindowPolicy policy_ GUARDED_BY(mutex_);

@@ -199,11 +199,16 @@ void parse_lock_keys(const Buffer& input) {
 }
 
 void parse_peer_messages(const Buffer& input) {
-  if (const auto request = cache::decode_peer_request(input.span())) {
+  if (const auto request = cache::decode_lookup_request(input.span())) {
     CHECK(request->range.end() <= request->chunk.length);
-    CHECK(cache::decode_peer_request(cache::encode_peer_request(*request).span()).value() == *request);
+    CHECK(cache::decode_lookup_request(cache::encode_lookup_request(*request).span()).value() == *request);
   }
-  std::ignore = cache::decode_lookup_response(input.span());
+  if (const auto request = cache::decode_block_request(input.span())) {
+    CHECK(request->range.end() <= request->chunk.length);
+    CHECK(cache::decode_block_request(cache::encode_block_request(*request).span()).value() == *request);
+  }
+  std::ignore = cache::decode_lookup_response(input.span(), {"host:1", kChunkRef, {0, kChunkRef.length}});
+  std::ignore = cache::decode_block_response(input, {kChunkRef, {0, kChunkRef.length}, format::kBlockSize});
 }
 
 void parse_config(const Buffer& input) {
@@ -281,8 +286,9 @@ std::vector<Parser> list_parsers() {
        {make_buffer("exclusive/a/1\nwaiter/b/2\nwriter/a/3"),
         make_buffer("shared/a/1:0:9\nshared/b/1:5:20\nupgrader/a/2:5:5\nupgrader/b/2:6:7")}},
       {parse_peer_messages,
-       {cache::encode_peer_request({"host:1", kChunkRef, {0, kChunkRef.length}}),
-        cache::encode_lookup_response({1, "host:1"})}},
+       {cache::encode_lookup_request({"host:1", kChunkRef, {0, kChunkRef.length}}),
+        cache::encode_block_request({kChunkRef, {0, kChunkRef.length}, format::kBlockSize}),
+        cache::encode_lookup_response({1, {{"host:1", kChunkRef.length}}})}},
       // One frame: a checksum record, which accepts any data, with a message of two integers.
       {[](const Buffer& input) { metadata_server::summarize_log_segment(as_string_view(input.span())); },
        {make_buffer(std::string_view("\x0a\0\0\0\0\0\0\0\x08\x04\x10\0\x1a\x04\x08\x01\x10\x02", 18))}},

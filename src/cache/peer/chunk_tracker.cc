@@ -1,76 +1,203 @@
 #include "cache/peer/chunk_tracker.h"
 
 #include <algorithm>
-#include <tuple>
 
 namespace sparsefs::cache {
 namespace {
 
-// An older holder has probably evicted the blocks.
-constexpr Duration kHolderLifetime = std::chrono::minutes(10);
-// A host serves each chunk once, and this share of them twice. The mean is the load on the uplinks of the earliest
-// hosts, and the base of the logarithm in the tree's depth.
-constexpr uint64_t kSecondCopyPercent = 30;
-constexpr double kBacklogWeight = 1.0 / 64;
-constexpr double kOverloadFactor = 2;
-constexpr double kOverloadMargin = 2;
+using namespace std::chrono_literals;
 
-// Orders the sources of one requester in the same way for every chunk, so that it reuses its connections.
-uint64_t compute_affinity(uint64_t requester_hash, uint64_t holder_hash) {
-  return (requester_hash ^ holder_hash) * 0x9e3779b97f4a7c15;
-}
+constexpr Duration kHolderLifetime = 10min;  // An older holder has probably evicted the blocks.
+// After this time, a host is tried again. It refuses the request if its share is still low.
+constexpr Duration kShareLifetime = 2s;
+// From this depth on, a host offers a second copy of one chunk in kBranchInterval. The depth then grows with the
+// logarithm of the number of hosts, and no uplink carries more than 1.125 copies.
+constexpr uint32_t kMinBranchDepth = 24;
+constexpr uint64_t kBranchInterval = 8;
+// Slow uplinks are used once the store has sent this many copies, and one more for each kHoldersPerStoreCopy holders.
+constexpr size_t kMinStoreCopyCount = 2;
+constexpr size_t kHoldersPerStoreCopy = 8;
+constexpr size_t kMaxScanLength = 256;
+constexpr size_t kMaxOfferCount = 1024;
+constexpr size_t kMaxHolderCountPerChunk = 32768;
+constexpr size_t kMaxHostCount = 65536;
 
 }  // namespace
 
-LookupResponse ChunkTracker::assign_source(const PeerRequest& request, LookupMode mode) {
-  const Deadline now = SteadyClock::now();
-  const CoverageMap blocks(request.range);
+// Chooses the sources of one lookup.
+class ChunkTracker::Assignment {
+ public:
+  struct Choice {
+    uint32_t holder_index = kNoHolder;
+    uint64_t length = 0;
+    bool is_last_resort = false;
+  };
+
+  Assignment(Entry& entry, const Host& requester, Ticket ticket, bool is_relay, Deadline now, uint64_t lookup_number)
+      : entry_(entry), requester_(requester), ticket_(ticket), is_relay_(is_relay), now_(now), number_(lookup_number) {}
+
+  // Returns the source of the start of `range`. Blocks that no host holds come from the store, and only those, so it
+  // sends no block twice although clones need different parts of a chunk.
+  Choice choose_source(ByteRange range) {
+    // A requester that offers no copy leaves the end of the chain to those that do.
+    if (is_relay_ || entry_.offers.size() > 1) {
+      if (const std::optional<Choice> choice = take_offer(range)) return *choice;
+    }
+    const Scan scan = scan_holders(range);
+    const bool spares_store = scan.store_copy_count >= kMinStoreCopyCount + scan.holder_count / kHoldersPerStoreCopy;
+    const uint32_t index = scan.best_index != kNoHolder || !spares_store ? scan.best_index : scan.best_slow_index;
+    if (index == kNoHolder) {
+      CoverageMap unheld_blocks(range);
+      unheld_blocks.remove(scan.served_blocks);
+      return {kNoHolder, unheld_blocks.get_prefix_length(range)};
+    }
+    Holder& holder = entry_.holders[index];
+    holder.host->last_extra_copy_number = number_;
+    return {index, holder.blocks.get_prefix_length(range), index != scan.best_index};
+  }
+
+  bool has_source(ByteRange range) const { return scan_holders(range).best_index != kNoHolder; }
+
+ private:
+  struct Scan {
+    // Of the holders of the first block, the one whose last extra copy is the oldest.
+    uint32_t best_index = kNoHolder;
+    uint32_t best_slow_index = kNoHolder;
+    size_t holder_count = 0;
+    size_t store_copy_count = 0;
+    CoverageMap served_blocks;
+  };
+
+  bool is_eligible(const Holder& holder) const {
+    return holder.ticket < ticket_ && holder.host.get() != &requester_ && now_ < holder.expiry &&
+           holder.host->get_share(now_) > 0;
+  }
+
+  bool is_in_share(const Host& host) const {
+    return is_in_upload_share(host.address, entry_.chunk, host.get_share(now_));
+  }
+
+  std::optional<Choice> take_offer(ByteRange range) {
+    for (auto offer = entry_.offers.begin(); offer != entry_.offers.end(); ++offer) {
+      const Holder& holder = entry_.holders[offer->holder_index];
+      const uint64_t length = offer->blocks.get_prefix_length(range);
+      if (length == 0 || !is_eligible(holder) || !is_in_share(*holder.host)) continue;
+      const Choice choice{offer->holder_index, length};
+      offer->blocks.remove(CoverageMap({range.offset, length}));
+      if (offer->blocks.empty()) entry_.offers.erase(offer);
+      return choice;
+    }
+    return std::nullopt;
+  }
+
+  // Only holders that arrived before the requester are eligible. The start varies, so that trackers which know nothing
+  // of each other choose different hosts.
+  Scan scan_holders(ByteRange range) const {
+    Scan scan;
+    const size_t count = std::min<uint64_t>(entry_.holders.size(), std::max<uint64_t>(2 * ticket_, kMaxScanLength));
+    const uint64_t start = compute_peer_hash(requester_.address, ChunkRefHasher{}(entry_.chunk));
+    for (size_t step = 0; step < std::min(count, kMaxScanLength); ++step) {
+      const uint32_t index = (start % count + step) % count;
+      const Holder& holder = entry_.holders[index];
+      if (!is_eligible(holder)) continue;
+      if (is_in_share(*holder.host)) scan.served_blocks.add(holder.blocks);
+      if (holder.blocks.get_prefix_length(range) == 0) continue;
+      ++scan.holder_count;
+      scan.store_copy_count += holder.source_index == kNoHolder;
+      uint32_t& best = is_in_share(*holder.host) ? scan.best_index : scan.best_slow_index;
+      if (best == kNoHolder || compute_cost(holder) < compute_cost(entry_.holders[best])) best = index;
+    }
+    return scan;
+  }
+
+  std::pair<bool, uint64_t> compute_cost(const Holder& holder) const {
+    return {holder.host->get_share(now_) < kFullShare, holder.host->last_extra_copy_number};
+  }
+
+  Entry& entry_;
+  const Host& requester_;
+  const Ticket ticket_;
+  const bool is_relay_;
+  const Deadline now_;
+  const uint64_t number_;
+};
+
+LookupResponse ChunkTracker::assign_sources(const LookupRequest& request) {
+  const Deadline now = clock_.now();
   MutexLock lock(mutex_);
+  const std::shared_ptr<Host> host = find_or_create_host(request.requester);
+  host->upload_share = request.upload_share;
+  host->share_expiry = now + kShareLifetime;
   Entry& entry = find_or_create_entry(request.chunk);
-  holder_count_ -= std::erase_if(entry.holders, [&](const Holder& holder) {
-    return holder.expiry < now || holder.address == request.failed_source;
-  });
+  if (!request.failed_source.empty()) record_failure(entry, request);
 
-  LookupResponse response{request.ticket == kUnassignedTicket ? ++entry.last_ticket : request.ticket};
+  const bool is_relay = is_in_upload_share(request.requester, request.chunk, request.upload_share);
+  LookupResponse response{request.ticket == kUnassignedTicket ? entry.last_ticket + 1 : request.ticket};
+  Assignment assignment(entry, *host, response.ticket, is_relay, now, ++lookup_count_);
+  if (request.may_defer && !is_relay && !assignment.has_source(request.range)) {
+    if (entry.holders.empty()) {
+      index_.erase(entry.chunk);
+      entries_.pop_back();
+    }
+    return {};
+  }
   entry.last_ticket = std::max(entry.last_ticket, response.ticket);
-  PeerRequest part = request;
-  part.ticket = response.ticket;
-  if (mode == LookupMode::kPrefix) part.range.length = compute_prefix_length(entry, part);
-  if (part.range != request.range) response.prefix_length = part.range.length;
-  uint32_t depth = 0;
-  if (Holder* source = choose_source(entry, part)) {
-    source->assigned_block_count += CoverageMap(part.range).get_block_count();
-    response.source = source->address;
-    depth = source->depth + 1;
-  }
 
-  auto holder = std::ranges::find(entry.holders, request.requester, &Holder::address);
-  if (holder == entry.holders.end()) {
-    holder = entry.holders.insert(
-        holder, {request.requester, compute_peer_hash(request.requester, 0), assign_fan_out(entry, request)});
-    ++holder_count_;
+  Holder holder{host, CoverageMap(request.range), response.ticket, now + kHolderLifetime};
+  for (ByteRange rest = request.range; rest.length > 0;) {
+    // A host that has gone to the store already only reports that.
+    const auto [index, length, is_last_resort] =
+        response.ticket == kStoreTicket ? Assignment::Choice{kNoHolder, rest.length} : assignment.choose_source(rest);
+    const std::string source = index == kNoHolder ? "" : entry.holders[index].host->address;
+    if (response.parts.empty() && index != kNoHolder) {
+      holder.source_index = index;
+      holder.depth = entry.holders[index].depth + 1;
+    }
+    if (response.parts.empty() || response.parts.back().source != source) response.parts.push_back({source});
+    response.parts.back().length += length;
+    response.parts.back().is_last_resort |= is_last_resort;
+    rest = {rest.offset + length, rest.length - length};
   }
-  holder->blocks.add(blocks);
-  holder->depth = depth;
-  holder->ticket = response.ticket;
-  holder->expiry = now + kHolderLifetime;
+  const auto is_same_fetch = [&](const Holder& other) { return other.host == host && other.ticket == holder.ticket; };
+  const bool is_first = request.ticket == kUnassignedTicket || request.ticket == kStoreTicket;
+  const auto known = is_first ? entry.holders.end() : std::ranges::find_if(entry.holders, is_same_fetch);
+  if (known == entry.holders.end()) {
+    add_holder(entry, std::move(holder), is_relay);
+  } else {
+    known->source_index = holder.source_index;
+  }
   return response;
 }
 
-// Hosts that read in lockstep advance at the rate of the slowest source. A host whose backlog is well above the mean
-// therefore serves no copy, and hosts below the mean take over its share, which keeps the mean fan-out and the depth.
-int ChunkTracker::assign_fan_out(Entry& entry, const PeerRequest& request) {
-  const bool serves_twice =
-      compute_peer_hash(request.requester, ChunkRefHasher{}(request.chunk)) % 100 < kSecondCopyPercent;
-  const int fan_out = serves_twice ? 2 : 1;
-  mean_upload_backlog_ += (request.upload_backlog - mean_upload_backlog_) * kBacklogWeight;
-  if (request.upload_backlog > kOverloadFactor * mean_upload_backlog_ + kOverloadMargin) {
-    entry.unassigned_copy_count += fan_out;
-    return 0;
+void ChunkTracker::add_holder(Entry& entry, Holder holder, bool is_relay) {
+  const bool branches = holder.depth >= kMinBranchDepth &&
+                        (compute_peer_hash(holder.host->address, 0) + entry.chunk.key.id.bytes[0]) % kBranchInterval == 0;
+  const Offer offer{static_cast<uint32_t>(entry.holders.size()), holder.blocks};
+  if (is_relay) entry.offers.insert(entry.offers.end(), branches ? 2 : 1, offer);
+  while (entry.offers.size() > kMaxOfferCount) entry.offers.erase(entry.offers.begin());
+  entry.holders.push_back(std::move(holder));
+  ++holder_count_;
+}
+
+// A source that is unreachable no longer takes a copy from its own source, which can give that to the requester.
+void ChunkTracker::record_failure(Entry& entry, const LookupRequest& request) {
+  const auto found = hosts_.find(request.failed_source);
+  if (found == hosts_.end()) return;
+  Host& host = *found->second;
+  if (request.failure != SourceFailure::kAbsent && host.get_share(clock_.now()) == kFullShare) {
+    host.upload_share = 0;
+    host.share_expiry = clock_.now() + kShareLifetime;
   }
-  if (entry.unassigned_copy_count == 0 || request.upload_backlog > mean_upload_backlog_) return fan_out;
-  --entry.unassigned_copy_count;
-  return fan_out + 1;
+  for (Holder& holder : entry.holders) {
+    if (holder.host.get() != &host || !holder.blocks.overlaps(CoverageMap(request.range))) continue;
+    if (request.failure == SourceFailure::kUnreachable && holder.source_index != kNoHolder) {
+      Offer offer{holder.source_index, holder.blocks};
+      offer.blocks.intersect(entry.holders[holder.source_index].blocks);
+      entry.offers.insert(entry.offers.begin(), offer);
+    }
+    holder.blocks = {};
+  }
+  std::erase_if(entry.offers, [&](const Offer& offer) { return entry.holders[offer.holder_index].blocks.empty(); });
 }
 
 ChunkTracker::Entry& ChunkTracker::find_or_create_entry(const format::ChunkRef& chunk) {
@@ -81,47 +208,24 @@ ChunkTracker::Entry& ChunkTracker::find_or_create_entry(const format::ChunkRef& 
   const auto [position, is_new] = index_.try_emplace(chunk);
   if (is_new) position->second = entries_.insert(entries_.end(), {chunk});
   entries_.splice(entries_.end(), entries_, position->second);
-  return entries_.back();
+  Entry& entry = entries_.back();
+  if (entry.holders.size() >= kMaxHolderCountPerChunk) {
+    holder_count_ -= entry.holders.size();
+    entry = {chunk, {}, {}, entry.last_ticket};
+  }
+  return entry;
 }
 
-// Returns the longest prefix of the range that one holder has. If none has its first block, returns the prefix that no
-// holder has, so the store sends no block twice although clones need different parts of a chunk.
-uint64_t ChunkTracker::compute_prefix_length(const Entry& entry, const PeerRequest& request) {
-  const ByteRange range = request.range;
-  const auto extend_prefix = [&](uint64_t length) { return std::min(length + format::kBlockSize, range.length); };
-  CoverageMap held_blocks;
-  uint64_t length = 0;
-  for (const Holder& holder : entry.holders) {
-    if (!holder.may_serve(request)) continue;
-    held_blocks.add(holder.blocks);
-    while (length < range.length && holder.blocks.contains(CoverageMap({range.offset, extend_prefix(length)}))) {
-      length = extend_prefix(length);
-    }
+const std::shared_ptr<ChunkTracker::Host>& ChunkTracker::find_or_create_host(const std::string& address) {
+  if (hosts_.size() >= kMaxHostCount) {
+    hosts_.clear();
+    index_.clear();
+    entries_.clear();
+    holder_count_ = 0;
   }
-  if (length > 0) return length;
-  while (length < range.length && !held_blocks.overlaps(CoverageMap({range.offset, extend_prefix(length)}))) {
-    length = extend_prefix(length);
-  }
-  return length;
-}
-
-// Prefers the holders with spare fan-out, and among them the shallowest. After a failure it prefers the latest, which
-// is the least likely to have cancelled its fetch or evicted the blocks too.
-ChunkTracker::Holder* ChunkTracker::choose_source(Entry& entry, const PeerRequest& request) {
-  const CoverageMap blocks(request.range);
-  const uint64_t requester_hash = compute_peer_hash(request.requester, 1);
-  const auto compute_cost = [&](const Holder& holder) {
-    const int capacity = holder.fan_out * holder.blocks.get_block_count();
-    const int overload = std::max(0, holder.assigned_block_count + blocks.get_block_count() - capacity);
-    const uint64_t rank = request.failed_source.empty() ? holder.depth : request.ticket - holder.ticket;
-    return std::tuple(overload, rank, compute_affinity(requester_hash, holder.address_hash));
-  };
-  Holder* best = nullptr;
-  for (Holder& holder : entry.holders) {
-    if (!holder.blocks.contains(blocks) || !holder.may_serve(request)) continue;
-    if (best == nullptr || compute_cost(holder) < compute_cost(*best)) best = &holder;
-  }
-  return best;
+  std::shared_ptr<Host>& host = hosts_[address];
+  if (!host) host = std::make_shared<Host>(address);
+  return host;
 }
 
 }  // namespace sparsefs::cache

@@ -3,6 +3,7 @@
 #include <list>
 #include <unordered_map>
 
+#include "base/clock.h"
 #include "base/mutex.h"
 #include "cache/coverage_map.h"
 #include "cache/peer/peer_protocol.h"
@@ -10,47 +11,62 @@
 namespace sparsefs::cache {
 
 // Records which hosts fetch which blocks, and assigns each new fetch to an earlier host. The first host is sent to the
-// store and the others form a tree below it, so only hosts that want the blocks ever carry them. The state is a hint:
-// losing it costs one more fetch from the store. journal/peer-selection.md compares the alternatives. Thread-safe.
+// store. Each host then offers one copy, so the hosts form a chain, which branches once it is long. Only hosts that
+// want the blocks ever carry them. The state is a hint: losing it costs one more fetch from the store. A first lookup
+// takes a bounded time, whatever the number of holders (journal/peer-distribution.md). Thread-safe.
 class ChunkTracker {
  public:
   // Forgets the least recently requested chunks beyond `max_holder_count` (host, chunk) pairs.
-  explicit ChunkTracker(size_t max_holder_count = 131072) : max_holder_count_(max_holder_count) {}
+  explicit ChunkTracker(const Clock& clock, size_t max_holder_count = 262144)
+      : clock_(clock), max_holder_count_(max_holder_count) {}
 
-  LookupResponse assign_source(const PeerRequest& request, LookupMode mode = LookupMode::kWholeRange) EXCLUDES(mutex_);
+  LookupResponse assign_sources(const LookupRequest& request) EXCLUDES(mutex_);
 
  private:
-  struct Holder {
+  static constexpr uint32_t kNoHolder = UINT32_MAX;
+
+  struct Host {
     std::string address;
-    uint64_t address_hash = 0;
-    int fan_out = 0;  // Copies of `blocks` that it is expected to serve.
-    CoverageMap blocks;
-    int assigned_block_count = 0;
-    uint32_t depth = 0;
+    uint8_t upload_share = kFullShare;
+    Deadline share_expiry;
+    uint64_t last_extra_copy_number = 0;
+
+    uint8_t get_share(Deadline now) const { return now < share_expiry ? upload_share : kFullShare; }
+  };
+  struct Holder {
+    std::shared_ptr<Host> host;
+    CoverageMap blocks;  // Empty once it has failed.
     Ticket ticket = kStoreTicket;
     Deadline expiry;
-
-    bool may_serve(const PeerRequest& request) const { return ticket < request.ticket && address != request.requester; }
+    uint32_t source_index = kNoHolder;  // Of the first part.
+    uint32_t depth = 0;
+  };
+  // Blocks of which a holder has a copy to give.
+  struct Offer {
+    uint32_t holder_index = 0;
+    CoverageMap blocks;
   };
   struct Entry {
     format::ChunkRef chunk;
     std::vector<Holder> holders;
+    std::vector<Offer> offers;  // Oldest first, which keeps the tree shallow.
     Ticket last_ticket = kStoreTicket;
-    int unassigned_copy_count = 0;  // Taken from the fan-out of overloaded holders, and not yet given to others.
   };
+  class Assignment;
 
   Entry& find_or_create_entry(const format::ChunkRef& chunk) REQUIRES(mutex_);
-  int assign_fan_out(Entry& entry, const PeerRequest& request) REQUIRES(mutex_);
-  // For both, `request` has its assigned ticket.
-  static uint64_t compute_prefix_length(const Entry& entry, const PeerRequest& request);
-  static Holder* choose_source(Entry& entry, const PeerRequest& request);
+  const std::shared_ptr<Host>& find_or_create_host(const std::string& address) REQUIRES(mutex_);
+  void record_failure(Entry& entry, const LookupRequest& request) REQUIRES(mutex_);
+  void add_holder(Entry& entry, Holder holder, bool is_relay) REQUIRES(mutex_);
 
+  const Clock& clock_;
   const size_t max_holder_count_;
   Mutex mutex_;
   std::list<Entry> entries_ GUARDED_BY(mutex_);  // Least recently requested first.
   std::unordered_map<format::ChunkRef, std::list<Entry>::iterator, ChunkRefHasher> index_ GUARDED_BY(mutex_);
+  std::unordered_map<std::string, std::shared_ptr<Host>> hosts_ GUARDED_BY(mutex_);
   size_t holder_count_ GUARDED_BY(mutex_) = 0;
-  double mean_upload_backlog_ GUARDED_BY(mutex_) = 0;
+  uint64_t lookup_count_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace sparsefs::cache

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cache/peer/peer_fetch.h"
 #include "cache/peer/peer_server.h"
 #include "cache/peer/tracker_client.h"
 
@@ -14,7 +15,7 @@ class PeerCache {
                                                   BlockCache& cache, store::ChunkStore& store, net::HttpClient& http,
                                                   HostLister list_hosts);
 
-  const std::string& get_address() const { return address_; }
+  const std::string& get_address() const { return server_->get_address(); }
   // Returns the source for the chunks of one open file. Does no I/O.
   std::shared_ptr<BlockSource> create_source();
   // Returns the source of the file that many hosts were most recently found to share, or null. It serves tree nodes,
@@ -24,17 +25,18 @@ class PeerCache {
  private:
   class FileSource;
 
-  PeerCache(const PeerOptions& options, std::unique_ptr<PeerServer> server, std::string address,
-            store::ChunkStore& store, net::HttpClient& http, HostLister list_hosts);
+  PeerCache(const PeerOptions& options, store::ChunkStore& store, net::HttpClient& http);
 
-  const std::unique_ptr<PeerServer> server_;
-  const std::string address_;
-  store::ChunkStore& store_;
+  const std::shared_ptr<DownloadWindow> downloads_;
+  UploadPolicy uploads_;
   PeerClient client_;
-  TrackerClient trackers_;
+  const PeerFetch::Services services_;
+  std::unique_ptr<PeerServer> server_;
+  std::optional<TrackerClient> trackers_;
   prometheus::Counter& lookup_counter_;
   prometheus::Counter& lookup_hit_counter_;
   prometheus::Counter& source_failure_counter_;
+  std::atomic<Deadline> next_deferral_time_;
   Mutex mutex_;
   std::weak_ptr<BlockSource> popular_source_ GUARDED_BY(mutex_);
 };

@@ -2,66 +2,43 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cache/coverage_map.h"
+#include <algorithm>
+#include <array>
 
 namespace sparsefs::cache {
 namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kProbeTimeout = 3s;
 constexpr Duration kMinProbeInterval = 2s;
 constexpr Duration kMaxProbeInterval = 5min;
 // A peer that has not failed for this long starts again at kMinProbeInterval.
 constexpr Duration kFailureRetention = 10min;
 
-Result<format::VerifiedBlocks> verify_response(const PeerRequest& request, const Buffer& body) {
-  std::vector<Hash> hashes(CoverageMap({0, request.chunk.length}).get_block_count());
-  const size_t expected_size = request.range.length + hashes.size() * sizeof(Hash);
-  if (body.size() != expected_size) {
-    return make_error(ErrorCode::kCorrupt, "the response has {} bytes, expected {}", body.size(), expected_size);
-  }
-  std::memcpy(hashes.data(), body.data() + request.range.length, hashes.size() * sizeof(Hash));
-  return format::VerifiedBlocks::verify(request.chunk, std::move(hashes), request.range.offset,
-                                        body.slice(0, request.range.length));
-}
-
-net::HttpRequest make_http_request(std::string_view target, const PeerRequest& request) {
-  return {"POST", std::string(target), {}, {encode_peer_request(request)}};
-}
-
-Result<LookupResponse> parse_lookup_response(const Result<net::HttpResponse>& response, ByteRange range,
-                                             LookupMode mode) {
+Result<LookupResponse> parse_lookup_response(const Result<net::HttpResponse>& response, const LookupRequest& request) {
   if (!response) return std::unexpected(response.error());
   if (response->status != 200)
     return make_error(ErrorCode::kUnavailable, "lookup returned status {}", response->status);
-  LookupResponse decoded = TRY(decode_lookup_response(response->body.front().span()));
-  if (decoded.prefix_length != 0 && (mode != LookupMode::kPrefix || decoded.prefix_length >= range.length)) {
-    return make_error(ErrorCode::kCorrupt, "unexpected prefix of {} bytes for a range of {}", decoded.prefix_length,
-                      range.length);
-  }
-  return decoded;
+  return decode_lookup_response(response->body.front().span(), request);
 }
 
 }  // namespace
 
-prometheus::Counter& get_peer_received_counter() {
-  return get_counter("peer_received_bytes", "Bytes of verified blocks received from other hosts");
-}
-
-PeerClient::PeerClient(net::HttpClient& http, PeerTimeouts timeouts)
+PeerClient::PeerClient(net::HttpClient& http, std::shared_ptr<DownloadWindow> downloads)
     : http_(http),
-      timeouts_(timeouts),
+      downloads_(std::move(downloads)),
       states_(std::make_shared<PeerStates>(
-          get_counter("peer_exclusions", "Times that a dead, stalled or corrupt peer was excluded"))),
-      received_counter_(get_peer_received_counter()) {}
+          get_counter("peer_exclusions", "Times that a dead, stalled or corrupt peer was excluded"))) {}
 
-void PeerClient::start_lookup(const std::string& address, const PeerRequest& request, LookupMode mode, Duration timeout,
+void PeerClient::start_lookup(const std::string& address, const LookupRequest& request, Duration timeout,
                               std::move_only_function<void(Result<LookupResponse>)> callback) {
   if (is_excluded(address)) return callback(make_error(ErrorCode::kUnavailable, "peer {} is excluded", address));
-  auto on_response = [states = states_, address, range = request.range, mode,
+  auto on_response = [states = states_, downloads = downloads_, address, request, start_time = SteadyClock::now(),
                       callback = std::move(callback)](const Result<net::HttpResponse>& response) mutable {
-    Result<LookupResponse> decoded = parse_lookup_response(response, range, mode);
+    Result<LookupResponse> decoded = parse_lookup_response(response, request);
     if (decoded) {
+      downloads->record_latency(SteadyClock::now() - start_time);
       MutexLock lock(states->mutex);
       states->slow_mark_expiries.erase(address);
     } else if (decoded.error().code != ErrorCode::kCancelled) {
@@ -69,29 +46,21 @@ void PeerClient::start_lookup(const std::string& address, const PeerRequest& req
     }
     callback(std::move(decoded));
   };
-  http_.send_async(address,
-                   make_http_request(mode == LookupMode::kPrefix ? kPrefixLookupTarget : kLookupTarget, request),
+  http_.send_async(address, {"POST", std::string(kLookupTarget), {}, {encode_lookup_request(request)}},
                    {make_deadline(timeout)}, std::move(on_response));
 }
 
-Result<format::VerifiedBlocks> PeerClient::get_blocks(const std::string& address, const PeerRequest& request,
-                                                      const CallContext& context) {
-  const Deadline pending_deadline = make_deadline(timeouts_.pending);
-  net::HttpResponse response;
-  do {
-    response = TRY(request_blocks(address, request, context));
-  } while (response.status == kStatusPending && SteadyClock::now() < pending_deadline);
-  if (response.status == kStatusAbsent || response.status == kStatusBusy) {
-    return make_error(ErrorCode::kNotFound, "peer {} returned status {}", address, response.status);
+Result<net::HttpResponse> PeerClient::request_blocks(const std::string& address, const BlockRequest& request,
+                                                     const CallContext& context) {
+  if (is_excluded(address)) return make_error(ErrorCode::kUnavailable, "peer {} is excluded", address);
+  Result<net::HttpResponse> response =
+      http_.send(address, {"POST", std::string(kBlocksTarget), {}, {encode_block_request(request)}},
+                 context.with_timeout(request.poll_time + downloads_->get_response_timeout()));
+  if (!response) return context.is_expired() ? response : states_->exclude_peer(address, response.error());
+  if (std::ranges::contains(std::array{200, kStatusPending, kStatusAbsent, kStatusBusy}, response->status)) {
+    return response;
   }
-  if (response.status != 200) {
-    return states_->exclude_peer(address,
-                                 {ErrorCode::kUnavailable, std::format("the last status was {}", response.status)});
-  }
-  Result<format::VerifiedBlocks> blocks = verify_response(request, response.body.front());
-  if (!blocks) return states_->exclude_peer(address, blocks.error());
-  received_counter_.Increment(request.range.length);
-  return blocks;
+  return states_->exclude_peer(address, {ErrorCode::kUnavailable, std::format("status {}", response->status)});
 }
 
 void PeerClient::mark_slow(const std::string& address, Duration duration) {
@@ -107,15 +76,6 @@ bool PeerClient::is_slow(const std::string& address) {
   return entry != states_->slow_mark_expiries.end() && SteadyClock::now() < entry->second;
 }
 
-Result<net::HttpResponse> PeerClient::request_blocks(const std::string& address, const PeerRequest& request,
-                                                     const CallContext& context) {
-  if (is_excluded(address)) return make_error(ErrorCode::kUnavailable, "peer {} is excluded", address);
-  Result<net::HttpResponse> response =
-      http_.send(address, make_http_request(kBlocksTarget, request), context.with_timeout(timeouts_.response));
-  if (!response && !context.is_expired()) return states_->exclude_peer(address, response.error());
-  return response;
-}
-
 // Starts a probe if one is due.
 bool PeerClient::is_excluded(const std::string& address) {
   {
@@ -123,9 +83,9 @@ bool PeerClient::is_excluded(const std::string& address) {
     const auto entry = states_->by_address.find(address);
     if (entry == states_->by_address.end() || !entry->second.is_excluded) return false;
     if (SteadyClock::now() < entry->second.probe_time) return true;
-    entry->second.probe_time = make_deadline(entry->second.probe_interval + timeouts_.lookup);
+    entry->second.probe_time = make_deadline(entry->second.probe_interval + kProbeTimeout);
   }
-  http_.send_async(address, {"GET", std::string(kHealthTarget)}, {make_deadline(timeouts_.lookup)},
+  http_.send_async(address, {"GET", std::string(kHealthTarget)}, {make_deadline(kProbeTimeout)},
                    [states = states_, address](const Result<net::HttpResponse>& response) {
                      MutexLock lock(states->mutex);
                      if (response && response->status == 200) states->by_address[address].is_excluded = false;

@@ -4,7 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/mutex.h"
-#include "cache/peer/peer_options.h"
+#include "cache/peer/download_window.h"
 #include "cache/peer/peer_protocol.h"
 #include "net/http_client.h"
 
@@ -14,14 +14,16 @@ namespace sparsefs::cache {
 // until a background probe succeeds, at intervals that double with each failure. Thread-safe.
 class PeerClient {
  public:
-  PeerClient(net::HttpClient& http, PeerTimeouts timeouts);
+  PeerClient(net::HttpClient& http, std::shared_ptr<DownloadWindow> downloads);
 
   // Calls `callback` once, on this thread or an I/O thread, possibly after this object's destruction.
-  void start_lookup(const std::string& address, const PeerRequest& request, LookupMode mode, Duration timeout,
+  void start_lookup(const std::string& address, const LookupRequest& request, Duration timeout,
                     std::move_only_function<void(Result<LookupResponse>)> callback);
-  // Waits for as long as the peer reports a live fetch, up to PeerTimeouts::pending.
-  Result<format::VerifiedBlocks> get_blocks(const std::string& address, const PeerRequest& request,
-                                            const CallContext& context);
+  // Sends one request. The status of the result is 200, kStatusPending, kStatusAbsent or kStatusBusy.
+  Result<net::HttpResponse> request_blocks(const std::string& address, const BlockRequest& request,
+                                           const CallContext& context);
+  // For a failure that the caller has found.
+  void exclude_peer(const std::string& address, Error error) { states_->exclude_peer(address, std::move(error)); }
 
   // The mark lasts for `duration`, or until the peer answers a lookup. It does not affect the other methods.
   void mark_slow(const std::string& address, Duration duration);
@@ -43,16 +45,11 @@ class PeerClient {
     std::map<std::string, Deadline> slow_mark_expiries GUARDED_BY(mutex);
   };
 
-  Result<net::HttpResponse> request_blocks(const std::string& address, const PeerRequest& request,
-                                           const CallContext& context);
   bool is_excluded(const std::string& address);
 
   net::HttpClient& http_;
-  const PeerTimeouts timeouts_;
+  const std::shared_ptr<DownloadWindow> downloads_;
   const std::shared_ptr<PeerStates> states_;
-  prometheus::Counter& received_counter_;
 };
-
-prometheus::Counter& get_peer_received_counter();
 
 }  // namespace sparsefs::cache

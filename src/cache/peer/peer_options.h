@@ -7,9 +7,10 @@
 namespace sparsefs::cache {
 
 struct PeerTimeouts {
-  Duration lookup = std::chrono::seconds(3);
-  // For each response. A live peer answers within 5 s, if only to say that it is still fetching.
-  Duration response = std::chrono::seconds(8);
+  // The timeout of a request follows the observed latency between these bounds. It starts at `initial_response`.
+  Duration min_response{500};
+  Duration initial_response{1500};
+  Duration max_response = std::chrono::seconds(8);
   // For a peer that keeps reporting a live fetch. Long, because all hosts would turn to a throttled store at once.
   Duration pending = std::chrono::seconds(60);
   // Until a host that knows of no other reader also asks the next tracker.
@@ -17,9 +18,9 @@ struct PeerTimeouts {
 
   // Leaves a read that gives up after `io_timeout` the time to ask the store after a silent peer.
   void limit_to_fraction_of(Duration io_timeout) {
-    lookup = std::min(lookup, io_timeout / 8);
-    response = std::min(response, io_timeout / 5);
-    pending = std::min(pending, io_timeout / 5);
+    for (Duration* timeout : {&min_response, &initial_response, &max_response, &pending}) {
+      *timeout = std::min(*timeout, io_timeout / 5);
+    }
   }
 };
 

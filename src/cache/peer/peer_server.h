@@ -2,37 +2,45 @@
 
 #include "cache/block_cache.h"
 #include "cache/peer/chunk_tracker.h"
-#include "cache/peer/upload_limiter.h"
+#include "cache/peer/download_window.h"
+#include "cache/peer/upload_policy.h"
 #include "net/http_server.h"
 
 namespace sparsefs::cache {
 
-// Answers other hosts' lookups, and sends them blocks that this host has or is fetching for itself. It never fetches on
-// their behalf. Thread-safe.
+// Answers other hosts' lookups, and sends them blocks that this host has, including those of its running fetches. It
+// never fetches on their behalf. Thread-safe.
 class PeerServer {
  public:
-  // `upload_bytes_per_second` of 0 is unlimited.
-  static Result<std::unique_ptr<PeerServer>> start(const std::string& listen_address, const net::TlsOptions& tls,
-                                                   uint64_t upload_bytes_per_second, BlockCache& cache);
+  static Result<std::unique_ptr<PeerServer>> start(const PeerOptions& options, const net::TlsOptions& tls,
+                                                   BlockCache& cache, UploadPolicy& uploads, DownloadWindow& downloads);
 
-  uint16_t get_port() const { return http_server_->get_port(); }
+  // Where other hosts reach this one.
+  const std::string& get_address() const { return address_; }
   ChunkTracker& get_tracker() { return tracker_; }
-  uint64_t get_upload_count() const { return upload_count_; }
-  size_t get_upload_backlog() { return limiter_.count_uploads(); }
+  // How many requests for blocks it has received.
+  uint64_t get_request_count() const { return request_count_; }
 
  private:
-  struct Upload;
+  struct Reservation;
 
-  PeerServer(uint64_t upload_bytes_per_second, BlockCache& cache);
-  void handle_request(const net::HttpRequest& request, net::HttpResponder respond, std::shared_ptr<Upload> upload);
-  net::HttpResponse serve_blocks(const PeerRequest& request, Upload& upload);
+  PeerServer(BlockCache& cache, UploadPolicy& uploads, DownloadWindow& downloads);
+  void handle_request(const net::HttpRequest& request, net::HttpResponder respond,
+                      std::shared_ptr<Reservation> reservation);
+  net::HttpResponse serve_blocks(const BlockRequest& request, Reservation& reservation);
+  bool is_serving(const BlockRequest& request);
 
   BlockCache& cache_;
-  ChunkTracker tracker_;
-  UploadLimiter limiter_;
+  UploadPolicy& uploads_;
+  DownloadWindow& downloads_;
+  std::string address_;
+  std::atomic<bool> is_started_ = false;  // `address_` is set.
+  ChunkTracker tracker_{get_system_clock()};
   prometheus::Counter& sent_counter_;
-  std::atomic<uint64_t> upload_count_ = 0;
-  std::atomic<size_t> request_count_ = 0;  // In pool_.
+  prometheus::Counter& refusal_counter_;
+  std::atomic<uint64_t> request_count_ = 0;
+  std::atomic<size_t> running_count_ = 0;     // In pool_.
+  std::atomic<uint64_t> response_bytes_ = 0;  // Of the responses that are being sent.
   ThreadPool pool_;
   std::unique_ptr<net::HttpServer> http_server_;
 };

@@ -63,11 +63,11 @@ class TrackerClient::Lookups {
   std::vector<Lookup> lookups_ GUARDED_BY(mutex_);
 };
 
-std::optional<LookupResponse> TrackerClient::look_up(const PeerRequest& request, LookupMode mode, bool is_shared,
+std::optional<LookupResponse> TrackerClient::look_up(const LookupRequest& request, bool is_shared,
                                                      const CallContext& context) {
   const std::vector<std::string> trackers = trackers_.get_trackers(request.chunk);
-  const Duration timeout = get_lookup_timeout(trackers.size());
-  const CallContext total_context = context.with_timeout(2 * timeout);
+  const Duration timeout = downloads_.get_response_timeout();
+  const CallContext total_context = context.with_timeout(kMaxPendingLookupCount * timeout);
   const auto lookups = std::make_shared<Lookups>();
   const std::stop_callback on_stop(context.stop_token, [&] { lookups->wake_waiter(); });
   const auto is_usable = [&](const std::string& tracker) { return is_shared || !client_.is_slow(tracker); };
@@ -79,9 +79,9 @@ std::optional<LookupResponse> TrackerClient::look_up(const PeerRequest& request,
       hedge_time = Deadline::max();
       next = std::find_if(next, trackers.end(), is_usable);
       if (next != trackers.end()) {
-        start_lookup(*next++, request, mode, timeout, lookups);
+        start_lookup(*next++, request, timeout, lookups);
         const bool may_hedge = !is_shared && progress.pending_trackers.size() + 1 < kMaxPendingLookupCount;
-        if (may_hedge) hedge_time = make_deadline(timeouts_.hedge_delay);
+        if (may_hedge) hedge_time = make_deadline(hedge_delay_);
       } else if (progress.pending_trackers.empty()) {
         break;
       }
@@ -89,7 +89,7 @@ std::optional<LookupResponse> TrackerClient::look_up(const PeerRequest& request,
     progress = lookups->wait_for_progress(std::min(hedge_time, total_context.deadline));
     if (!progress.response) continue;
     // Tickets of two trackers are not comparable, so a later tracker can only send the whole fetch to the store.
-    const bool has_no_holder = progress.response->source.empty() && progress.response->prefix_length == 0;
+    const bool has_no_holder = !progress.response->has_peer();
     if (progress.pending_trackers.empty() || has_no_holder) {
       for (const std::string& tracker : progress.pending_trackers) client_.mark_slow(tracker, timeout);
       break;
@@ -100,27 +100,22 @@ std::optional<LookupResponse> TrackerClient::look_up(const PeerRequest& request,
   return progress.response;
 }
 
-void TrackerClient::announce_fetch(const PeerRequest& request) {
+void TrackerClient::announce_fetch(const LookupRequest& request) {
   const std::vector<std::string> trackers = trackers_.get_trackers(request.chunk);
   const auto lookups = std::make_shared<Lookups>();
   for (const std::string& tracker : trackers) {
     if (client_.is_slow(tracker)) continue;
-    start_lookup(tracker, request, LookupMode::kWholeRange, get_lookup_timeout(trackers.size()), lookups);
+    start_lookup(tracker, request, downloads_.get_response_timeout(), lookups);
     const Lookups::Progress progress = lookups->wait_for_progress(Deadline());
     if (progress.response || !progress.pending_trackers.empty()) return;
   }
 }
 
-// A tracker of a full list may have hundreds of clients, and one timeout among them costs a copy from the store.
-Duration TrackerClient::get_lookup_timeout(size_t tracker_count) const {
-  return tracker_count == kMaxTrackerCount ? timeouts_.response : timeouts_.lookup;
-}
-
-void TrackerClient::start_lookup(const std::string& tracker, const PeerRequest& request, LookupMode mode,
+void TrackerClient::start_lookup(const std::string& tracker, const LookupRequest& request,
                                  Duration timeout, const std::shared_ptr<Lookups>& lookups) {
   const size_t index = lookups->add_lookup(tracker);
-  if (tracker == request.requester) return lookups->set_result(index, local_tracker_.assign_source(request, mode));
-  client_.start_lookup(tracker, request, mode, timeout, [lookups, index](Result<LookupResponse> result) {
+  if (tracker == request.requester) return lookups->set_result(index, local_tracker_.assign_sources(request));
+  client_.start_lookup(tracker, request, timeout, [lookups, index](Result<LookupResponse> result) {
     lookups->set_result(index, std::move(result));
   });
 }

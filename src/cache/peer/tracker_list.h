@@ -37,6 +37,8 @@ class TrackerList {
   bool is_refreshing_ GUARDED_BY(mutex_) = false;
   bool is_stable_ GUARDED_BY(mutex_) = false;
   std::optional<SteadyClock::time_point> last_refresh_time_ GUARDED_BY(mutex_);
+  std::optional<Deadline> first_list_deadline_ GUARDED_BY(mutex_);
+  double refresh_factor_ GUARDED_BY(mutex_) = 1;
   ThreadPool pool_{"peer-discovery", 1};
 };
 

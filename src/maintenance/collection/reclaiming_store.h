@@ -24,6 +24,7 @@ class ReclaimingStore final : public store::ChunkStore {
     return store_.is_stored(chunk, context);
   }
   bool has_put_backlog() const override { return store_.has_put_backlog(); }
+  bool is_uploading() const override { return store_.is_uploading(); }
   std::optional<uint64_t> get_parity_count() const override { return store_.get_parity_count(); }
   Result<std::optional<uint64_t>> verify_location(uint64_t min_sequence, const CallContext& context) override {
     return store_.verify_location(min_sequence, context);

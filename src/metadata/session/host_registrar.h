@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "metadata/session/live_peers.h"
 #include "metadata/session/pin_registry.h"
 
 namespace sparsefs::metadata {
@@ -26,7 +27,7 @@ class HostRegistrar {
  private:
   etcd::KeyValueStore& etcd_;
   const HostInfo host_;
-  const std::string process_id_ = generate_random_id();
+  const std::string process_id_ = generate_process_id();
   std::atomic<etcd::Sequence> observed_revision_ = 0;
   Mutex mutex_;
   Registration registration_ GUARDED_BY(mutex_);

@@ -30,6 +30,7 @@ class ClusterStore final : public StoreBackend {
                                      const CallContext& context) override;
   bool is_stored(const format::ChunkRef& chunk, const CallContext& context) override;
   bool has_put_backlog() const override { return put_window_.has_backlog(); }
+  bool is_uploading() const override { return put_window_.is_active(); }
   std::optional<uint64_t> get_parity_count() const override { return write_scheme_.parity_fragments; }
   Result<StoreUsage> get_usage(const CallContext& context) override;
   Result<SweepResult> sweep(const SweepRequest& request, const CallContext& context) override;

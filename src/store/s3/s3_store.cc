@@ -71,6 +71,7 @@ class S3Store : public StoreBackend {
 
   bool has_pending_move() const override { return location_.is_adoption_pending(); }
   bool has_put_backlog() const override { return put_window_.has_backlog(); }
+  bool is_uploading() const override { return put_window_.is_active(); }
   // A bucket has no capacity.
   Result<StoreUsage> get_usage(const CallContext&) override { return StoreUsage{kNominalCapacity, kNominalCapacity}; }
 

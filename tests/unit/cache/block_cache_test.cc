@@ -179,19 +179,19 @@ TEST_F(BlockCacheTest, CompletesOneReadThatExceedsTheMemoryLimit) {
 }
 
 TEST_F(BlockCacheTest, WaitsOnlyForFillsWithALowerTicket) {
-  using Availability = FillTable::Availability;
+  constexpr FillTable::Availability kAbsent{}, kPending{.is_pending = true}, kPresent{kMiB};
   const format::ChunkRef chunk = store_.add_random_chunk(kMiB);
   const auto get_availability = [&](Ticket ticket, Deadline deadline = {}) {
-    return cache_->get_fills().wait_for_blocks(chunk, CoverageMap({0, kMiB}), ticket, deadline);
+    return cache_->get_fills().wait_for_blocks(chunk, {0, kMiB}, ticket, deadline);
   };
-  EXPECT_EQ(get_availability(1), Availability::kAbsent);
+  EXPECT_EQ(get_availability(1), kAbsent);
   store_.stalls_gets = true;
   prefetch_chunk(chunk);
   wait_until([&] { return store_.running_get_count > 0; });
-  EXPECT_EQ(get_availability(kStoreTicket + 1), Availability::kPending);
-  EXPECT_EQ(get_availability(kStoreTicket), Availability::kAbsent);
+  EXPECT_EQ(get_availability(kStoreTicket + 1), kPending);
+  EXPECT_EQ(get_availability(kStoreTicket), kAbsent);
   store_.stalls_gets = false;
-  EXPECT_EQ(get_availability(1, net::make_test_context().deadline), Availability::kPresent);
+  EXPECT_EQ(get_availability(1, net::make_test_context().deadline), kPresent);
 }
 
 TEST_F(BlockCacheTest, ReadsExactBytesUnderConcurrentEviction) {

@@ -11,21 +11,28 @@ constexpr uint64_t kChunkSize = kMiB;
 constexpr uint64_t kChunkCount = 12;
 constexpr uint64_t kFileSize = kChunkCount * kChunkSize;
 
-Result<LookupResponse> send_lookup(PeerClient& client, const std::string& address, const PeerRequest& request) {
+Result<LookupResponse> send_lookup(PeerClient& client, const std::string& address, const LookupRequest& request) {
   const auto promise = std::make_shared<std::promise<Result<LookupResponse>>>();
   auto future = promise->get_future();
-  client.start_lookup(address, request, LookupMode::kWholeRange, std::chrono::seconds(30),
+  client.start_lookup(address, request, std::chrono::seconds(30),
                       [promise](Result<LookupResponse> result) { promise->set_value(std::move(result)); });
   return future.get();
 }
+
+class StoreWithPuts : public FaultyChunkStore {
+ public:
+  bool is_uploading() const override { return has_puts; }
+
+  std::atomic<bool> has_puts = false;
+};
 
 // Hosts in one process that talk over loopback TLS and share a store with one file.
 class PeerCacheTest : public net::HttpFixture {
  protected:
   PeerCacheTest() {
     cache_options_.peers.listen_address = "127.0.0.1:0";
-    cache_options_.peers.timeouts = {std::chrono::seconds(30), std::chrono::seconds(30), std::chrono::seconds(60),
-                                     std::chrono::seconds(30)};
+    set_response_timeout(std::chrono::seconds(30));
+    cache_options_.peers.timeouts.hedge_delay = std::chrono::seconds(30);
     format::ExtentTrees trees(
         [](const format::ChunkRef&, const CallContext&) { return make_error(ErrorCode::kNotFound, "no base"); }, kMiB);
     for (uint64_t index = 0; index < kChunkCount; ++index) {
@@ -33,6 +40,11 @@ class PeerCacheTest : public net::HttpFixture {
     }
     const auto write_node = [&](const format::VerifiedBlocks& node) { return store_.put(1, node, {}); };
     revision_ = net::get_value(trees.compose({}, edits_, kFileSize, 1, write_node, net::make_test_context()));
+  }
+
+  void set_response_timeout(Duration timeout) {
+    PeerTimeouts& timeouts = cache_options_.peers.timeouts;
+    timeouts.min_response = timeouts.initial_response = timeouts.max_response = timeout;
   }
 
   HostCache& add_host() {
@@ -77,7 +89,7 @@ class PeerCacheTest : public net::HttpFixture {
   // Makes `tracker` name a faulty peer as the holder of the whole file.
   void register_faulty_peer(const HostCache& tracker, const std::optional<net::HttpResponse>& response) {
     start_faulty_peer(response);
-    PeerClient client(*client_, cache_options_.peers.timeouts);
+    PeerClient client(*client_, std::make_shared<DownloadWindow>(cache_options_.peers.timeouts));
     for (const format::RangeEdit& edit : edits_) {
       net::get_value(send_lookup(client, tracker.get_peer_address(), {address_, *edit.chunk, {0, kChunkSize}}));
     }
@@ -97,7 +109,7 @@ class PeerCacheTest : public net::HttpFixture {
   // Rounds down, which leaves out the tree nodes.
   uint64_t get_store_copy_count() const { return store_.get_bytes / kFileSize; }
 
-  FaultyChunkStore store_;
+  StoreWithPuts store_;
   CacheOptions cache_options_{.size = 64 * kMiB, .memory_size = 32 * kMiB};
   std::vector<format::RangeEdit> edits_;
   format::Revision revision_;
@@ -185,7 +197,7 @@ TEST_F(PeerCacheTest, RangeIsAssembledFromPeersAndTheStore) {
 }
 
 TEST_F(PeerCacheTest, LoneReaderDoesNotWaitForASilentTracker) {
-  cache_options_.peers.timeouts.lookup = std::chrono::hours(1);
+  set_response_timeout(std::chrono::hours(1));
   cache_options_.peers.timeouts.hedge_delay = Duration(10);
   start_faulty_peer(std::nullopt);
   addresses_.push_back(address_);
@@ -197,7 +209,7 @@ TEST_F(PeerCacheTest, LoneReaderDoesNotWaitForASilentTracker) {
 }
 
 TEST_F(PeerCacheTest, SilentTrackerCostsNoCopy) {
-  cache_options_.peers.timeouts.lookup = std::chrono::seconds(2);
+  set_response_timeout(std::chrono::seconds(2));
   cache_options_.peers.timeouts.hedge_delay = Duration(10);
   start_faulty_peer(std::nullopt);
   for (int index = 0; index < 4; ++index) add_host();
@@ -225,9 +237,40 @@ TEST_F(PeerCacheTest, ReadsFromTheStoreIfHostsCannotBeListed) {
 
 TEST_F(PeerCacheTest, SkipsAPeerThatSendsTheWrongChunk) {
   const format::VerifiedBlocks wrong = store::make_random_chunk(kChunkSize, 0);
-  net::HttpResponse response{200, {}, {wrong.data()}};
-  for (const Hash& hash : wrong.block_hashes()) response.body.push_back(Buffer::copy_from(hash.bytes));
-  expect_faulty_peer_is_skipped(response);
+  const Buffer first_block = wrong.data().slice(0, format::kBlockSize);
+  expect_faulty_peer_is_skipped(net::HttpResponse{200, {}, {first_block, encode_block_trailer({wrong.block_hashes()})}});
+}
+
+TEST_F(PeerCacheTest, HostWithPutsServesNothingUntilTheyEnd) {
+  read_file(add_host());
+  store_.has_puts = true;
+  read_file(add_host());
+  EXPECT_EQ(get_store_copy_count(), 2);
+  store_.has_puts = false;
+  wait_until([&] {
+    const uint64_t copy_count = get_store_copy_count();
+    read_file(add_host());
+    return get_store_copy_count() == copy_count;
+  });
+}
+
+TEST_F(PeerCacheTest, ForwardsTheBlocksOfAFetchThatHasNotEnded) {
+  constexpr uint64_t kOffset = 5 * kChunkSize;
+  for (int index = 0; index < 3; ++index) {
+    net::get_value(add_host().get_trees().find_extents(revision_, {0, 1}, net::make_test_context()));
+  }
+  const auto read = [&](int index, uint64_t length) {
+    read_range(*hosts_[index], *hosts_[index]->open_file(1), {kOffset, length});
+  };
+  read(0, kChunkSize / 2);
+  store_.stalls_gets = true;
+  const uint64_t get_count = store_.get_count;
+  auto whole_read = std::async(std::launch::async, read, 1, kChunkSize);
+  wait_until([&] { return store_.get_count > get_count; });
+  const double failure_count = get_metric("peer_source_failures");
+  read(2, kChunkSize / 2);  // The first host has given its copy to the second, which is now the source.
+  EXPECT_EQ(get_metric("peer_source_failures"), failure_count);
+  store_.stalls_gets = false;
 }
 
 TEST_F(PeerCacheTest, SkipsAPeerThatSendsAShortBody) {
@@ -235,7 +278,7 @@ TEST_F(PeerCacheTest, SkipsAPeerThatSendsAShortBody) {
 }
 
 TEST_F(PeerCacheTest, SkipsAPeerThatNeverAnswers) {
-  cache_options_.peers.timeouts.response = std::chrono::seconds(1);
+  set_response_timeout(std::chrono::seconds(1));
   expect_faulty_peer_is_skipped(std::nullopt);
 }
 
@@ -247,10 +290,10 @@ TEST_F(PeerCacheTest, SkipsAPeerThatReportsAFetchForever) {
 TEST_F(PeerCacheTest, UsesAnExcludedPeerAgainAfterAProbeSucceeds) {
   std::atomic<bool> is_healthy = false;
   start_server([&](std::unique_ptr<net::PendingRequest> pending) {
-    if (is_healthy) pending->discard_body_and_respond({200, {}, {encode_lookup_response({1})}});
+    if (is_healthy) pending->discard_body_and_respond({200, {}, {encode_lookup_response({1, {{"", kChunkSize}}})}});
   });
-  PeerClient client(*client_, cache_options_.peers.timeouts);
-  const PeerRequest request{"host:1", *edits_.front().chunk, {0, kChunkSize}};
+  PeerClient client(*client_, std::make_shared<DownloadWindow>(cache_options_.peers.timeouts));
+  const LookupRequest request{"host:1", *edits_.front().chunk, {0, kChunkSize}};
   EXPECT_FALSE(send_lookup(client, address_, request));
   is_healthy = true;
   EXPECT_FALSE(send_lookup(client, address_, request));
@@ -265,26 +308,6 @@ TEST_F(PeerCacheTest, AdvertisesTheConfiguredHostWithTheBoundPort) {
   EXPECT_EQ(add_host().get_peer_address(), "localhost:7000");
   cache_options_.use_peers = false;
   EXPECT_EQ(add_host().get_peer_address(), "");
-}
-
-TEST(UploadLimiterTest, BoundsTheSlotsInTotalAndPerRequester) {
-  UploadLimiter limiter(0);
-  for (const char* requester : {"a", "b"}) {
-    for (size_t index = 0; index < UploadLimiter::kSlotCount / 2; ++index)
-      ASSERT_TRUE(limiter.acquire_slot(requester, 1, {}));
-    EXPECT_FALSE(limiter.acquire_slot(requester, 1, {}));
-  }
-  EXPECT_FALSE(limiter.acquire_slot("c", 1, {}));
-  auto waiter =
-      std::async(std::launch::async, [&] { return limiter.acquire_slot("c", 1, net::make_test_context().deadline); });
-  limiter.release_slot("a");
-  EXPECT_TRUE(waiter.get());
-}
-
-TEST(UploadLimiterTest, DelaysTheNextUploadByTheRate) {
-  UploadLimiter limiter(kKiB);
-  EXPECT_TRUE(limiter.acquire_slot("a", kMiB, {}));
-  EXPECT_FALSE(limiter.acquire_slot("b", 1, make_deadline(Duration(10))));
 }
 
 }  // namespace
