@@ -1,6 +1,7 @@
 #include "cache/peer/chunk_tracker.h"
 
 #include <algorithm>
+#include "cache/peer/knob.h"
 
 namespace sparsefs::cache {
 namespace {
@@ -12,7 +13,7 @@ constexpr Duration kHolderLifetime = 10min;  // An older holder has probably evi
 constexpr Duration kShareLifetime = 2s;
 // From this depth on, a host offers a second copy of one chunk in kBranchInterval. The depth then grows with the
 // logarithm of the number of hosts, and no uplink carries more than 1.125 copies.
-constexpr uint32_t kMinBranchDepth = 24;
+const uint32_t kMinBranchDepth = knob("kMinBranchDepth", 24);
 constexpr uint64_t kBranchInterval = 8;
 // Slow uplinks are used once the store has sent this many copies, and one more for each kHoldersPerStoreCopy holders.
 constexpr size_t kMinStoreCopyCount = 2;
@@ -55,8 +56,6 @@ class ChunkTracker::Assignment {
     holder.host->last_extra_copy_number = number_;
     return {index, holder.blocks.get_prefix_length(range), index != scan.best_index};
   }
-
-  bool has_source(ByteRange range) const { return scan_holders(range).best_index != kNoHolder; }
 
  private:
   struct Scan {
@@ -134,12 +133,13 @@ LookupResponse ChunkTracker::assign_sources(const LookupRequest& request) {
   const bool is_relay = is_in_upload_share(request.requester, request.chunk, request.upload_share);
   LookupResponse response{request.ticket == kUnassignedTicket ? entry.last_ticket + 1 : request.ticket};
   Assignment assignment(entry, *host, response.ticket, is_relay, now, ++lookup_count_);
-  if (request.may_defer && !is_relay && !assignment.has_source(request.range)) {
+  if (!is_relay && entry.relay_count < request.min_holder_count) {
+    const LookupResponse deferral{entry.relay_count};
     if (entry.holders.empty()) {
       index_.erase(entry.chunk);
       entries_.pop_back();
     }
-    return {};
+    return deferral;
   }
   entry.last_ticket = std::max(entry.last_ticket, response.ticket);
 
@@ -176,6 +176,7 @@ void ChunkTracker::add_holder(Entry& entry, Holder holder, bool is_relay) {
   if (is_relay) entry.offers.insert(entry.offers.end(), branches ? 2 : 1, offer);
   while (entry.offers.size() > kMaxOfferCount) entry.offers.erase(entry.offers.begin());
   entry.holders.push_back(std::move(holder));
+  entry.relay_count += is_relay;
   ++holder_count_;
 }
 

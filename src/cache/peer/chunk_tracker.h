@@ -51,6 +51,7 @@ class ChunkTracker {
     std::vector<Holder> holders;
     std::vector<Offer> offers;  // Oldest first, which keeps the tree shallow.
     Ticket last_ticket = kStoreTicket;
+    uint32_t relay_count = 0;  // Of the holders that have offered a copy.
   };
   class Assignment;
 

@@ -16,11 +16,13 @@ class DownloadEstimator {
   struct Transfer {
     Deadline start_time;
     uint64_t size = 0;
-    uint64_t outstanding_bytes = 0;  // Of all transfers at its start, including its own.
+    uint64_t total_bytes = 0;  // What the host had received at its start.
   };
   struct Verdict {
     // If positive, the source has been far slower than this rate.
     uint64_t missed_rate = 0;
+    // The host should leave the source even if that sends at its full rate, to others.
+    bool is_source_overloaded = false;
     // The source has a backlog, and this host does not know how the store compares. It should get some blocks there.
     bool needs_store_sample = false;
     // This host has never received half as fast as the source does, although the store had its turn.
@@ -28,9 +30,13 @@ class DownloadEstimator {
   };
 
   Transfer start_transfer(uint64_t size, Deadline now);
+  // The last transfer is from the store.
+  void record_store_start() { ++store_transfer_count_; }
+  // A transfer has to wait for the window.
+  void record_full_window() { ++full_window_count_; }
   // `received_bytes` is 0 after a failure.
   void finish_store_transfer(const Transfer& transfer, uint64_t received_bytes, Deadline now);
-  // `backlog_bytes` is how much more the source has, and `source_rate` how fast it receives.
+  // `backlog_bytes` is how much more the source has, and `source_rate` how fast it receives, or 0 if it is idle.
   Verdict finish_peer_transfer(const Transfer& transfer, uint64_t received_bytes, const std::string& source,
                                uint64_t backlog_bytes, uint64_t source_rate, Deadline now);
   // For bytes that arrived outside a transfer, because the source had to wait for them.
@@ -50,25 +56,31 @@ class DownloadEstimator {
     Deadline start_time;
     uint64_t excluded_bytes = 0;
   };
+  // Of the time in which a source has had blocks to send.
   struct SourceStatistics {
-    Deadline start_time;
     Deadline last_time;
-    double observed_seconds = 0;
-    double expected_seconds = 0;
+    SteadyClock::duration busy_time{};
+    uint64_t received_bytes = 0;  // From all sources.
+    uint64_t last_total_bytes = 0;
   };
 
+  void adjust_window(Deadline now);
+  void raise_peak(uint64_t byte_count, SteadyClock::duration duration, Deadline now);
   Verdict evaluate_source(const SourceStatistics& statistics, uint64_t backlog_bytes, uint64_t source_rate,
                           Deadline now);
 
   uint64_t outstanding_bytes_ = 0;
   uint64_t received_bytes_ = 0;
+  size_t store_transfer_count_ = 0;
   Interval busy_interval_;  // Since no transfer was running.
   Interval long_interval_;
+  Interval window_interval_;  // Since the last adjustment of the window.
+  size_t full_window_count_ = 0;  // In that interval.
+  double window_factor_ = 1;
   uint64_t peak_rate_ = 0;
   Deadline peak_time_;
   std::optional<Deadline> store_sample_time_;  // When one was received or requested.
-  SteadyClock::duration min_latency_{};
-  Deadline min_latency_time_;
+  int slow_download_count_ = 0;  // Of consecutive evaluations.
   SteadyClock::duration max_latency_{};
   std::optional<Deadline> last_latency_time_;
   std::map<std::string, SourceStatistics> sources_;

@@ -11,8 +11,9 @@ constexpr int kMaxLookupCount = 6;  // For one fetch, before it turns to the sto
 constexpr Ticket kPopularTicket = 8;
 // A fetch of this size that skips its lookup is still reported, for the hosts that start later.
 constexpr uint64_t kMinAnnouncedLength = 1 * kMiB;
-// A host with a slow uplink that is ahead of the others costs a copy from the store, so it waits for them. If none
-// comes within kMaxDeferral, it does not wait again for kDeferralPause.
+// A host with a slow uplink takes an extra copy from an earlier host, or from the store if it is the first. So it waits
+// for as long as more hosts arrive. If none comes within kMaxDeferral, it does not wait again for kDeferralPause.
+constexpr uint32_t kMinHolderCount = 16;
 constexpr Duration kDeferralInterval = 100ms;
 constexpr Duration kMaxDeferral = 1500ms;
 constexpr Duration kDeferralPause = 15s;
@@ -37,25 +38,24 @@ class PeerCache::FileSource : public BlockSource, public std::enable_shared_from
       const std::optional<LookupResponse> response = look_up(request, context);
       if (!response || !response->has_peer()) break;
       state.ticket = request.ticket = std::min(request.ticket, response->ticket);
-      if (TRY(receive_parts(*response, fetch, request, context))) return fetch.get_blocks();
+      if (TRY(receive_parts(*response, fetch, request))) return fetch.get_blocks();
       if (context.is_expired()) break;
       peers_.source_failure_counter_.Increment();
     }
     // A retry keeps its position in the tree. Turning to the store here would restart the stampede.
     if (context.is_expired()) return make_error(ErrorCode::kUnavailable, "the fetch expired while waiting for a peer");
     state.ticket = kStoreTicket;
-    TRY(fetch.receive_from_store(range.end(), context));
+    TRY(fetch.receive_from_store(range.end()));
     return fetch.get_blocks();
   }
 
  private:
   // Returns false if a peer has failed, which it records in `request`.
-  static Result<bool> receive_parts(const LookupResponse& response, PeerFetch& fetch, LookupRequest& request,
-                                    const CallContext& context) {
+  static Result<bool> receive_parts(const LookupResponse& response, PeerFetch& fetch, LookupRequest& request) {
     for (const SourcePart& part : response.parts) {
       const uint64_t end = fetch.get_missing_range().offset + part.length;
       if (part.source.empty()) {
-        TRY(fetch.receive_from_store(end, context));
+        TRY(fetch.receive_from_store(end));
       } else if (const auto result = fetch.receive_from_peer(part, end); !result) {
         request.failed_source = part.source;
         request.failure = result.error();
@@ -67,12 +67,14 @@ class PeerCache::FileSource : public BlockSource, public std::enable_shared_from
 
   std::optional<LookupResponse> look_up(LookupRequest request, const CallContext& context) {
     const Deadline deferral_deadline = make_deadline(kMaxDeferral);
-    while (true) {
+    for (uint64_t holder_count = 0, growth = 1;;) {
       const Deadline now = SteadyClock::now();
-      if (now >= deferral_deadline) peers_.next_deferral_time_ = now + kDeferralPause;
+      if (now >= deferral_deadline && holder_count == 0) peers_.next_deferral_time_ = now + kDeferralPause;
       request.upload_share = peers_.uploads_.get_share();
-      request.may_defer = request.upload_share > 0 && request.ticket == kUnassignedTicket && sharing_.is_shared() &&
-                          now >= peers_.next_deferral_time_.load();
+      // A host with puts is in its cycle, and waits for nobody.
+      const bool may_defer = request.upload_share > 0 && request.ticket == kUnassignedTicket && sharing_.is_shared() &&
+                             now >= peers_.next_deferral_time_.load() && now < deferral_deadline;
+      request.min_holder_count = may_defer && (holder_count == 0 || growth > 0) ? kMinHolderCount : 0;
       std::optional<LookupResponse> response = peers_.trackers_->look_up(request, sharing_.is_shared(), context);
       if (!response) return response;
       peers_.lookup_counter_.Increment();
@@ -80,7 +82,9 @@ class PeerCache::FileSource : public BlockSource, public std::enable_shared_from
         record_response(request.chunk.key, *response);
         return response;
       }
-      sleep_unless_stopped(kDeferralInterval, context.stop_token);
+      growth = response->ticket - std::min(response->ticket, holder_count);
+      holder_count = response->ticket;
+      if (holder_count == 0 || growth > 0) sleep_unless_stopped(kDeferralInterval, context.stop_token);
     }
   }
 

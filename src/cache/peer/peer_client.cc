@@ -23,6 +23,19 @@ Result<LookupResponse> parse_lookup_response(const Result<net::HttpResponse>& re
   return decode_lookup_response(response->body.front().span(), request);
 }
 
+// Saves each hop of a block two wakeups, and decrypts it on the core that verifies it.
+Result<net::HttpResponse> send_on_this_thread(net::HttpClient& http, const std::string& address,
+                                              net::HttpRequest request, const CallContext& context) {
+  std::optional<Result<net::HttpResponse>> response;
+  const std::unique_ptr<net::CallerLoop> loop = http.try_acquire_caller_loop();
+  if (!loop) return http.send(address, std::move(request), context);
+  http.send_async(
+      address, std::move(request), context, [&](Result<net::HttpResponse> result) { response = std::move(result); },
+      loop.get());
+  while (!response) loop->run_events(context.deadline);
+  return *std::move(response);
+}
+
 }  // namespace
 
 PeerClient::PeerClient(net::HttpClient& http, std::shared_ptr<DownloadWindow> downloads)
@@ -54,7 +67,7 @@ Result<net::HttpResponse> PeerClient::request_blocks(const std::string& address,
                                                      const CallContext& context) {
   if (is_excluded(address)) return make_error(ErrorCode::kUnavailable, "peer {} is excluded", address);
   Result<net::HttpResponse> response =
-      http_.send(address, {"POST", std::string(kBlocksTarget), {}, {encode_block_request(request)}},
+      send_on_this_thread(http_, address, {"POST", std::string(kBlocksTarget), {}, {encode_block_request(request)}},
                  context.with_timeout(request.poll_time + downloads_->get_response_timeout()));
   if (!response) return context.is_expired() ? response : states_->exclude_peer(address, response.error());
   if (std::ranges::contains(std::array{200, kStatusPending, kStatusAbsent, kStatusBusy}, response->status)) {

@@ -22,14 +22,15 @@ PeerFetch::PeerFetch(const Services& services, const format::ChunkRef& chunk, By
       state_(state),
       context_(context),
       order_(context.priority, SteadyClock::now()),
+      registration_(services.downloads),
       assembler_(chunk, range),
       position_(range.offset) {}
 
 std::expected<void, SourceFailure> PeerFetch::receive_from_peer(const SourcePart& part, uint64_t end) {
   DownloadWindow& downloads = services_.downloads;
-  const DownloadWindow::Fetch fetch(downloads);
   BlockRequest request{.chunk = chunk_, .is_last_resort = part.is_last_resort};
   uint64_t available_end = position_;
+  bool is_source_overloaded = false;
   Deadline progress_time = SteadyClock::now();
   while (position_ < end) {
     const auto pending_time = std::chrono::floor<Duration>(SteadyClock::now() - progress_time);
@@ -39,14 +40,14 @@ std::expected<void, SourceFailure> PeerFetch::receive_from_peer(const SourcePart
     }
     std::optional<DownloadWindow::Transfer> transfer;
     if (available_end > position_) {
-      transfer = downloads.start_peer_transfer(available_end - position_, order_, context_);
+      transfer = downloads.start_transfer(available_end - position_, order_, context_);
       if (!transfer) return std::unexpected(SourceFailure::kAbsent);
     }
     request.range = {position_, end - position_};
-    request.max_length = transfer ? format::count_blocks(transfer->size) * format::kBlockSize : downloads.get_poll_size();
+    request.max_length = transfer ? format::count_blocks(transfer->size) * format::kBlockSize : downloads.start_poll();
     request.ticket = state_.ticket;
     request.poll_time = std::clamp(pending_time / 8, kMinPollTime, kMaxPollTime);
-    request.needs_hashes = block_hashes_.empty();
+    request.needs_hashes = block_hashes_.empty() && request.max_length > 0;
     const auto result = request_blocks(part.source, request);
 
     const BlockResponse response = result.value_or(std::nullopt).value_or(BlockResponse());
@@ -56,7 +57,7 @@ std::expected<void, SourceFailure> PeerFetch::receive_from_peer(const SourcePart
     if (transfer) {
       verdict = downloads.finish_peer_transfer(*transfer, length, part.source, backlog, response.trailer.receive_rate);
     } else {
-      downloads.record_polled_bytes(length);
+      downloads.finish_poll(request.max_length, length);
     }
     if (!result) return std::unexpected(result.error());
     available_end = position_ + length + backlog;
@@ -68,6 +69,10 @@ std::expected<void, SourceFailure> PeerFetch::receive_from_peer(const SourcePart
       return std::unexpected(SourceFailure::kUnreachable);
     }
     get_peer_received_counter().Increment(length);
+    // The source has heard the complaint by now, and has not refused the request.
+    if (std::exchange(is_source_overloaded, verdict.is_source_overloaded) && position_ < end) {
+      return std::unexpected(SourceFailure::kBusy);
+    }
     // Its own puts delay this host's requests.
     request.missed_rate = services_.store.is_uploading() ? 0 : verdict.missed_rate;
     if (verdict.is_download_slow) services_.uploads.record_slow_download();
@@ -93,18 +98,27 @@ std::expected<std::optional<BlockResponse>, SourceFailure> PeerFetch::request_bl
 // The peer has these blocks too, so a store that fails or is slower costs only this timeout.
 void PeerFetch::take_store_sample(uint64_t end) {
   const CallContext context = context_.with_timeout(services_.downloads.get_response_timeout());
-  std::ignore = receive_from_store(std::min(end, position_ + kStoreSampleSize), context);
+  const uint64_t size = std::min(end - position_, kStoreSampleSize);
+  std::ignore = get_from_store(services_.downloads.start_whole_store_transfer(size), context);
 }
 
-Status PeerFetch::receive_from_store(uint64_t end, const CallContext& context) {
-  const ByteRange range{position_, end - position_};
-  const DownloadWindow::Transfer transfer = services_.downloads.start_store_transfer(range.length);
+Status PeerFetch::receive_from_store(uint64_t end) {
+  while (position_ < end) {
+    const auto transfer = services_.downloads.start_store_transfer(end - position_, order_, context_);
+    if (!transfer) return make_error(ErrorCode::kUnavailable, "the fetch expired behind other fetches");
+    TRY(get_from_store(*transfer, context_));
+  }
+  return {};
+}
+
+Status PeerFetch::get_from_store(const DownloadWindow::Transfer& transfer, const CallContext& context) {
+  const ByteRange range{position_, transfer.size};
   Result<format::VerifiedBlocks> blocks = services_.store.get(chunk_, range, context);
   services_.downloads.finish_store_transfer(transfer, blocks ? range.length : 0);
   if (!blocks) return std::unexpected(blocks.error());
   if (range == range_) {
     store_blocks_ = *std::move(blocks);
-    position_ = end;
+    position_ = range.end();
     return {};
   }
   block_hashes_ = blocks->block_hashes();

@@ -24,7 +24,7 @@ class PeerFetch {
   ByteRange get_missing_range() const { return {position_, range_.end() - position_}; }
   // These receive the blocks up to the offset `end`. After a failure, get_missing_range() shows how far they got.
   std::expected<void, SourceFailure> receive_from_peer(const SourcePart& part, uint64_t end);
-  Status receive_from_store(uint64_t end, const CallContext& context);
+  Status receive_from_store(uint64_t end);
   // Requires that no range is missing.
   format::VerifiedBlocks get_blocks() const { return store_blocks_ ? *store_blocks_ : assembler_.get_blocks(); }
 
@@ -33,6 +33,7 @@ class PeerFetch {
   std::expected<std::optional<BlockResponse>, SourceFailure> request_blocks(const std::string& source,
                                                                             const BlockRequest& request);
   Status append_blocks(const Buffer& data);
+  Status get_from_store(const DownloadWindow::Transfer& transfer, const CallContext& context);
   void take_store_sample(uint64_t end);
 
   const Services& services_;
@@ -41,6 +42,7 @@ class PeerFetch {
   FetchState& state_;
   const CallContext& context_;
   const DownloadWindow::Order order_;
+  const DownloadWindow::Fetch registration_;
   format::BlockAssembler assembler_;
   std::vector<Hash> block_hashes_;                      // Empty until a part has been verified.
   std::optional<format::VerifiedBlocks> store_blocks_;  // If the store has sent the whole range.

@@ -44,7 +44,7 @@ Buffer encode_lookup_request(const LookupRequest& request) {
   write_blocks(encoder, request.chunk, request.range);
   encoder.write_varint(request.ticket);
   encoder.write_varint(request.upload_share);
-  encoder.write_varint(request.may_defer);
+  encoder.write_varint(request.min_holder_count);
   encoder.write_string(request.failed_source);
   encoder.write_varint(std::to_underlying(request.failure));
   return Buffer::copy_from(encoder.get_bytes());
@@ -56,7 +56,7 @@ Result<LookupRequest> decode_lookup_request(ByteSpan bytes) {
   const bool has_blocks = read_blocks(decoder, request.chunk, request.range);
   request.ticket = decoder.read_varint();
   request.upload_share = decoder.read_varint(kFullShare);
-  request.may_defer = decoder.read_varint(1) != 0;
+  request.min_holder_count = decoder.read_varint(UINT32_MAX);
   request.failed_source = decoder.read_string();
   request.failure = static_cast<SourceFailure>(decoder.read_varint(std::to_underlying(SourceFailure::kUnreachable)));
   if (!is_at_end(decoder) || !has_blocks || request.requester.empty() ||
@@ -92,7 +92,7 @@ Result<LookupResponse> decode_lookup_response(ByteSpan bytes, const LookupReques
         part.length > 0 && position % format::kBlockSize == 0 && part.source.size() <= kMaxPeerAddressLength;
     position += part.length;
   }
-  const bool is_complete = response.parts.empty() ? request.may_defer : position == request.range.end();
+  const bool is_complete = response.parts.empty() ? request.min_holder_count > 0 : position == request.range.end();
   if (!is_at_end(decoder) || !are_parts_valid || !is_complete) {
     return make_error(ErrorCode::kCorrupt, "malformed lookup response of {} bytes", bytes.size());
   }
@@ -121,7 +121,7 @@ Result<BlockRequest> decode_block_request(ByteSpan bytes) {
   request.needs_hashes = decoder.read_varint(1) != 0;
   request.is_last_resort = decoder.read_varint(1) != 0;
   request.missed_rate = decoder.read_varint();
-  if (!is_at_end(decoder) || !has_blocks || request.max_length == 0 || request.max_length % format::kBlockSize != 0) {
+  if (!is_at_end(decoder) || !has_blocks || request.max_length % format::kBlockSize != 0) {
     return make_error(ErrorCode::kInvalidArgument, "malformed block request of {} bytes", bytes.size());
   }
   return request;
@@ -144,7 +144,8 @@ Result<BlockResponse> decode_block_response(const Buffer& body, const BlockReque
   for (Hash& hash : trailer.block_hashes) hash = decoder.read_hash();
   trailer.available_length = decoder.read_fixed<uint32_t>();
   trailer.receive_rate = decoder.read_fixed<uint64_t>();
-  if (length == 0 || length > request.max_length || length + trailer.available_length > request.range.length) {
+  const bool is_progress = length > 0 || (request.max_length == 0 && trailer.available_length > 0);
+  if (!is_at_end(decoder) || !is_progress || length > request.max_length || length + trailer.available_length > request.range.length) {
     return make_error(ErrorCode::kCorrupt, "a response of {} bytes does not fit a request for {}", body.size(),
                       std::min<uint64_t>(request.max_length, request.range.length));
   }

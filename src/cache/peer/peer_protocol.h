@@ -31,7 +31,8 @@ struct LookupRequest {
   ByteRange range;  // Block-aligned and not empty.
   Ticket ticket = kUnassignedTicket;
   uint8_t upload_share = kFullShare;
-  bool may_defer = false;     // The requester would rather wait than be the first to fetch the blocks.
+  // A requester that will not serve the chunk waits until it has this many holders, which then share its load.
+  uint32_t min_holder_count = 0;
   std::string failed_source;  // A source from the previous response that did not deliver.
   SourceFailure failure = SourceFailure::kAbsent;
 
@@ -48,7 +49,8 @@ struct SourcePart {
 
 struct LookupResponse {
   Ticket ticket = kStoreTicket;
-  std::vector<SourcePart> parts;  // They cover the range in order. Empty if the lookup was deferred.
+  // They cover the range in order. Empty if the lookup was deferred; `ticket` is then the number of holders.
+  std::vector<SourcePart> parts;
 
   bool has_peer() const;
   bool operator==(const LookupResponse&) const = default;
@@ -57,7 +59,7 @@ struct LookupResponse {
 struct BlockRequest {
   format::ChunkRef chunk;
   ByteRange range;          // All that the requester still needs from this peer. Block-aligned and not empty.
-  uint32_t max_length = 0;  // Of the blocks in the response; a positive multiple of the block size.
+  uint32_t max_length = 0;  // Of the blocks in the response; a multiple of the block size, or 0.
   Ticket ticket = kUnassignedTicket;
   Duration poll_time{0};  // How long the peer may wait for the first block.
   bool needs_hashes = false;
@@ -70,7 +72,7 @@ struct BlockRequest {
 struct BlockTrailer {
   std::vector<Hash> block_hashes;  // Of the whole chunk, if they were requested.
   uint32_t available_length = 0;   // How much more of the range the peer has already.
-  uint64_t receive_rate = 0;       // The peer's highest, in bytes a second.
+  uint64_t receive_rate = 0;       // The peer's highest, in bytes a second, or 0 while it has no fetch.
 
   bool operator==(const BlockTrailer&) const = default;
 };

@@ -94,6 +94,7 @@ void PeerServer::handle_request(const net::HttpRequest& request, net::HttpRespon
   ++request_count_;
   if (decoded->missed_rate > 0) uploads_.record_missed_rate(decoded->missed_rate);
   if (!is_serving(*decoded)) return respond({kStatusBusy});
+  downloads_.record_block_request();
   if (++running_count_ > kMaxRunningCount) {
     --running_count_;
     return respond({kStatusBusy});
@@ -116,6 +117,8 @@ net::HttpResponse PeerServer::serve_blocks(const BlockRequest& request, Reservat
       cache_.get_fills().wait_for_blocks(request.chunk, request.range, request.ticket, make_deadline(request.poll_time));
   if (availability.length == 0) return {availability.is_pending ? kStatusPending : kStatusAbsent};
   const uint64_t length = std::min<uint64_t>(availability.length, request.max_length);
+  BlockTrailer trailer{{}, static_cast<uint32_t>(availability.length - length), downloads_.get_receive_rate()};
+  if (length == 0) return {200, {}, {encode_block_trailer(trailer)}};
   reservation.byte_count = length;
   if ((response_bytes_ += length) > kMaxResponseBytes || !is_serving(request)) return {kStatusBusy};
   const std::optional<Deadline> start_time = uploads_.reserve_upload(length, make_deadline(kMaxPacingDelay));
@@ -123,9 +126,8 @@ net::HttpResponse PeerServer::serve_blocks(const BlockRequest& request, Reservat
   std::this_thread::sleep_until(*start_time);
   std::optional<ExportedBlocks> blocks = cache_.export_blocks(request.chunk, {request.range.offset, length});
   if (!blocks) return {kStatusAbsent};
-  if (!request.needs_hashes) blocks->block_hashes.clear();
-  blocks->parts.push_back(encode_block_trailer(
-      {std::move(blocks->block_hashes), static_cast<uint32_t>(availability.length - length), downloads_.get_peak_rate()}));
+  if (request.needs_hashes) trailer.block_hashes = std::move(blocks->block_hashes);
+  blocks->parts.push_back(encode_block_trailer(trailer));
   sent_counter_.Increment(length);
   return {200, {}, std::move(blocks->parts)};
 }

@@ -66,7 +66,8 @@ class TrackerClient::Lookups {
 std::optional<LookupResponse> TrackerClient::look_up(const LookupRequest& request, bool is_shared,
                                                      const CallContext& context) {
   const std::vector<std::string> trackers = trackers_.get_trackers(request.chunk);
-  const Duration timeout = downloads_.get_response_timeout();
+  // One timeout among the hundreds of clients of a tracker costs a copy from the store.
+  const Duration timeout = downloads_.get_response_timeout() * 3 / 2;
   const CallContext total_context = context.with_timeout(kMaxPendingLookupCount * timeout);
   const auto lookups = std::make_shared<Lookups>();
   const std::stop_callback on_stop(context.stop_token, [&] { lookups->wake_waiter(); });

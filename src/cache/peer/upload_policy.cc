@@ -1,6 +1,7 @@
 #include "cache/peer/upload_policy.h"
 
 #include <algorithm>
+#include "cache/peer/knob.h"
 
 namespace sparsefs::cache {
 namespace {
@@ -44,6 +45,7 @@ void UploadPolicy::record_missed_rate(uint64_t expected_rate) {
   uint64_t byte_count = 0;
   for (const Upload& upload : recent_uploads_) byte_count += upload.byte_count;
   const double ratio = byte_count / std::chrono::duration<double>(kRateInterval).count() / expected_rate;
+  spdlog::info("KNOB missed ratio {:.2f}", ratio);
   if (ratio >= kMinRateRatio) return;
   const auto share = std::max(kMinShare, static_cast<uint8_t>(ratio * kSlowUplinkLoad * kFullShare));
   reduced_share_ = now < reduction_end_time_ ? std::min(reduced_share_, share) : share;

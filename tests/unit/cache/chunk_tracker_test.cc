@@ -103,7 +103,7 @@ TEST_F(ChunkTrackerTest, HostIsNamedAgainAfterItsPuts) {
 TEST_F(ChunkTrackerTest, SlowHostIsDeferredUntilAnotherHasAsked) {
   LookupRequest request = make_request("slow");
   request.upload_share = 0;
-  request.may_defer = true;
+  request.min_holder_count = 1;
   EXPECT_TRUE(tracker_.assign_sources(request).parts.empty());
   EXPECT_EQ(assign_source(make_request("a")), "");
   EXPECT_EQ(assign_source(request), "a");

@@ -45,6 +45,7 @@ class DownloadEstimatorTest : public testing::Test {
  protected:
   void receive_from_store(uint64_t rate) {
     const auto transfer = estimator_.start_transfer(4 * kMiB, now_);
+    estimator_.record_store_start();
     now_ += std::chrono::nanoseconds(transfer.size * std::nano::den / rate);
     estimator_.finish_store_transfer(transfer, transfer.size, now_);
   }
@@ -113,7 +114,7 @@ TEST(DownloadWindowTest, TimeoutFollowsTheLatencyWithinItsBounds) {
 TEST(DownloadWindowTest, AdmitsATransferOnlyWhileTheWindowHasRoom) {
   DownloadWindow window({});
   const auto start_transfer = [&](Duration timeout) {
-    return window.start_peer_transfer(4 * kMiB, {}, {make_deadline(timeout)});
+    return window.start_transfer(4 * kMiB, {}, {make_deadline(timeout)});
   };
   const auto first = start_transfer(1min);
   ASSERT_TRUE(first && start_transfer(1min));
