@@ -94,7 +94,7 @@ class Fleet:
         while run_command("umount", "--lazy", "--force", path, check=False).returncode == 0:
             continue
         self.cluster.start_node(host, config)
-        wait_until(path.is_mount, f"the mount of {host}")
+        wait_until(lambda: self.cluster.is_mounted(host), f"the mount of {host}")
 
     def limit_uplink(self, host: str, mbit: float) -> None:
         with self.cluster.enter_namespace(host):

@@ -63,7 +63,7 @@ class NetworkCluster:
             config_path = self.get_config_path("mount-0")
             if config_path.with_name("format-request").exists():  # Before release 0.5.0, a mount does this.
                 self.run("format", "--config", config_path, "--if-requested")
-            wait_until(lambda: all(self.get_mountpoint(name).is_mount() for name in self.list_names("mount")), "mounts")
+            wait_until(lambda: all(map(self.is_mounted, self.list_names("mount"))), "mounts")
             self.wait_until_healthy()
             cleanups.pop_all()
         return self
@@ -82,6 +82,11 @@ class NetworkCluster:
 
     def get_mountpoint(self, name: str) -> Path:
         return self.directory / "mnt" / name
+
+    def is_mounted(self, name: str) -> bool:
+        if self.processes[name].poll() is not None:
+            raise RuntimeError(f"{name} has exited: {self.get_log_path(name).read_text()}")
+        return self.get_mountpoint(name).is_mount()
 
     def get_config_path(self, name: str) -> Path:
         return self.directory / "deploy/hosts" / self.addresses[name] / f"{name.partition('-')[0]}-0.toml"
