@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "simulator/distribution.h"
 #include "simulator/fleet.h"
 
 namespace sparsefs::simulator {
@@ -56,6 +57,22 @@ void add_options(CLI::App& app, Scenario& scenario) {
   app.add_option("--down-list", scenario.has_down_list);
 }
 
+void add_distribution_options(CLI::App& app, DistributionScenario& scenario) {
+  const auto add_option = [&](const char* name, auto& value, const CLI::Validator& validator = CLI::PositiveNumber) {
+    app.add_option(name, value)->check(CLI::Validator(validator).description(""))->capture_default_str();
+  };
+  add_option("--seed", scenario.fleet.seed);
+  add_option("--hosts", scenario.fleet.host_count);
+  add_option("--host-gbit", scenario.fleet.host_link_gbit);
+  add_option("--chunks", scenario.chunk_count);
+  add_option("--fetches", scenario.fetch_count);
+  add_option("--receive-gib-per-second", scenario.receive_gib_per_second);
+  add_option("--hop-seconds", scenario.hop_seconds);
+  add_option("--lookup-seconds", scenario.lookup_seconds);
+  add_option("--cycle-seconds", scenario.cycle_seconds, CLI::NonNegativeNumber);
+  add_option("--frozen-hosts", scenario.frozen_host_count, CLI::NonNegativeNumber);
+}
+
 }  // namespace
 }  // namespace sparsefs::simulator
 
@@ -63,6 +80,10 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Simulates the write cycles of a fleet. tests/simulator/scenario.h describes the parameters.");
   sparsefs::simulator::Scenario scenario;
   sparsefs::simulator::add_options(app, scenario);
+  sparsefs::simulator::DistributionScenario distribution;
+  CLI::App& reads = *app.add_subcommand("reads", "Simulates the distribution of a revision instead (distribution.h)");
+  sparsefs::simulator::add_distribution_options(reads, distribution);
   CLI11_PARSE(app, argument_count, arguments);
-  std::cout << simulate_fleet(scenario).format_summary() << '\n';
+  std::cout << (reads ? simulate_distribution(distribution).format_summary() : simulate_fleet(scenario).format_summary())
+            << '\n';
 }

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "simulator/distribution.h"
 #include "simulator/fleet.h"
 
 namespace sparsefs::simulator {
@@ -110,6 +111,16 @@ TEST(SimulatorTest, SendWindowPreventsTheTailOfRetransmissionTimeouts) {
   EXPECT_LT(simulate_and_audit(scenario).compute_link_ratio(1), 1.2);
   scenario.has_send_window = false;
   EXPECT_GT(simulate_and_audit(scenario).compute_link_ratio(1), 1.4);
+}
+
+TEST(SimulatorTest, RevisionReachesAFleetWithCyclesAndAFrozenHost) {
+  DistributionScenario scenario{.fleet = {.host_count = 100, .host_link_gbit = 10}, .chunk_count = 1000};
+  scenario.frozen_host_count = 1;
+  const DistributionReport report = simulate_distribution(scenario);
+  std::cout << report.format_summary() << '\n';
+  EXPECT_LT(report.slowest_seconds, 2 * report.link_seconds);
+  EXPECT_LT(report.store_copies, 1.2);
+  EXPECT_LT(report.max_upload_copies, 1.3);
 }
 
 }  // namespace

@@ -143,7 +143,7 @@ LookupResponse ChunkTracker::assign_sources(const LookupRequest& request) {
   }
   entry.last_ticket = std::max(entry.last_ticket, response.ticket);
 
-  Holder holder{host, CoverageMap(request.range), response.ticket, now + kHolderLifetime};
+  Holder holder{host, CoverageMap(request.range), response.ticket, now + kHolderLifetime, now};
   for (ByteRange rest = request.range; rest.length > 0;) {
     // A host that has gone to the store already only reports that.
     const auto [index, length, is_last_resort] =
@@ -152,12 +152,14 @@ LookupResponse ChunkTracker::assign_sources(const LookupRequest& request) {
     if (response.parts.empty() && index != kNoHolder) {
       holder.source_index = index;
       holder.depth = entry.holders[index].depth + 1;
+      holder.root_time = entry.holders[index].root_time;
     }
     if (response.parts.empty() || response.parts.back().source != source) response.parts.push_back({source});
     response.parts.back().length += length;
     response.parts.back().is_last_resort |= is_last_resort;
     rest = {rest.offset + length, rest.length - length};
   }
+  response.age = std::min(kMaxAge, std::chrono::floor<std::chrono::microseconds>(now - holder.root_time));
   const auto is_same_fetch = [&](const Holder& other) { return other.host == host && other.ticket == holder.ticket; };
   const bool is_first = request.ticket == kUnassignedTicket || request.ticket == kStoreTicket;
   const auto known = is_first ? entry.holders.end() : std::ranges::find_if(entry.holders, is_same_fetch);

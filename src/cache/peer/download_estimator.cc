@@ -17,7 +17,9 @@ constexpr size_t kMinFullWindowCount = 4;
 constexpr double kMinUtilization = 0.85;
 constexpr double kWindowGrowth = 1.3;
 constexpr double kWindowDecay = 0.95;
-const double kMaxWindowFactor = knob("kMaxWindowFactor", 16);
+// A peer that is late usually has a full queue, which a larger window makes worse. A bucket can be far away.
+const double kMaxWindowFactor = knob("kMaxWindowFactor", 2);
+constexpr double kMaxStoreWindowFactor = 16;
 // A rate limiter lets this much pass at once, which says nothing about its rate.
 constexpr uint64_t kBurstSize = 256 * kKiB;
 constexpr Duration kMinIntervalLength = 100ms;
@@ -27,13 +29,13 @@ constexpr Duration kLatencyLifetime = 10s;
 constexpr Duration kLatencyHalfLife = 2s;
 
 // A source is evaluated once it has had blocks to send for this long, with no gap of this length.
-constexpr Duration kEvaluationTime = 300ms;
+constexpr Duration kEvaluationTime = 500ms;
 const double kMaxSlowdown = knob("kMaxSlowdown", 1.45);
-constexpr double kOverloadSlowdown = 2.5;
+constexpr double kOverloadSlowdown = 4;
 // If every source seems slow, then this host has become slower, and the complaints must end.
 constexpr double kPeakDecay = 0.9;
 constexpr double kMinDownloadRatio = 0.4;
-constexpr int kMinSlowDownloadCount = 3;
+constexpr int kMinSlowDownloadCount = 2;
 constexpr uint64_t kMinEvaluatedSize = 128 * kKiB;
 constexpr uint64_t kMinSampleSize = 512 * kKiB;
 constexpr Duration kStoreSampleLifetime = 60s;
@@ -72,7 +74,8 @@ void DownloadEstimator::adjust_window(Deadline now) {
   if (now < window_interval_.start_time + kAdjustmentInterval) return;
   const double rate = (received_bytes_ - window_interval_.excluded_bytes) / to_seconds(now - window_interval_.start_time);
   const bool is_limiting = full_window_count_ >= kMinFullWindowCount && rate < kMinUtilization * peak_rate_;
-  window_factor_ = std::clamp(window_factor_ * (is_limiting ? kWindowGrowth : kWindowDecay), 1.0, kMaxWindowFactor);
+  window_factor_ = std::clamp(window_factor_ * (is_limiting ? kWindowGrowth : kWindowDecay), 1.0,
+ store_transfer_count_ > 0 ? kMaxStoreWindowFactor : kMaxWindowFactor);
   window_interval_ = {now, received_bytes_};
   full_window_count_ = 0;
 }

@@ -7,7 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kMaxLookupCount = 6;  // For one fetch, before it turns to the store.
 constexpr Ticket kPopularTicket = 8;
 // A fetch of this size that skips its lookup is still reported, for the hosts that start later.
 constexpr uint64_t kMinAnnouncedLength = 1 * kMiB;
@@ -38,6 +37,7 @@ class PeerCache::FileSource : public BlockSource, public std::enable_shared_from
       const std::optional<LookupResponse> response = look_up(request, context);
       if (!response || !response->has_peer()) break;
       state.ticket = request.ticket = std::min(request.ticket, response->ticket);
+      fetch.advance_order(SteadyClock::now() - response->age);
       if (TRY(receive_parts(*response, fetch, request))) return fetch.get_blocks();
       if (context.is_expired()) break;
       peers_.source_failure_counter_.Increment();
@@ -117,7 +117,7 @@ Result<std::unique_ptr<PeerCache>> PeerCache::start(const PeerOptions& options, 
   std::unique_ptr<PeerCache> peers(new PeerCache(options, store, http));
   peers->server_ = TRY(PeerServer::start(options, tls, cache, peers->uploads_, *peers->downloads_));
   peers->trackers_.emplace(std::move(list_hosts), peers->client_, peers->server_->get_tracker(), *peers->downloads_,
-                           options.timeouts.hedge_delay);
+                           options.timeouts);
   return peers;
 }
 

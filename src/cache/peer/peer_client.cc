@@ -54,6 +54,8 @@ void PeerClient::start_lookup(const std::string& address, const LookupRequest& r
       downloads->record_latency(SteadyClock::now() - start_time);
       MutexLock lock(states->mutex);
       states->slow_mark_expiries.erase(address);
+      const auto state = states->by_address.find(address);
+      if (state != states->by_address.end() && !state->second.has_sent_wrong_bytes) state->second.is_excluded = false;
     } else if (decoded.error().code != ErrorCode::kCancelled) {
       decoded = states->exclude_peer(address, decoded.error());
     }
@@ -111,6 +113,7 @@ std::unexpected<Error> PeerClient::PeerStates::exclude_peer(const std::string& a
   const Deadline now = SteadyClock::now();
   std::erase_if(by_address, [now](const auto& entry) { return entry.second.probe_time + kFailureRetention < now; });
   PeerState& state = by_address[address];
+  state.has_sent_wrong_bytes |= error.code == ErrorCode::kCorrupt;
   if (!std::exchange(state.is_excluded, true)) {
     state.probe_interval = std::clamp(2 * state.probe_interval, kMinProbeInterval, kMaxProbeInterval);
     if (error.code == ErrorCode::kCorrupt) state.probe_interval = kMaxProbeInterval;

@@ -32,6 +32,7 @@ class PeerClient {
  private:
   struct PeerState {
     bool is_excluded = false;
+    bool has_sent_wrong_bytes = false;  // Otherwise a late response to a lookup ends the exclusion.
     Duration probe_interval{0};
     Deadline probe_time;
   };

@@ -21,6 +21,8 @@ class PeerFetch {
   PeerFetch(const Services& services, const format::ChunkRef& chunk, ByteRange range, FetchState& state,
             const CallContext& context);
 
+  // Moves the fetch ahead of those that started after `time`.
+  void advance_order(Deadline time) { order_.second = std::min(order_.second, time); }
   ByteRange get_missing_range() const { return {position_, range_.end() - position_}; }
   // These receive the blocks up to the offset `end`. After a failure, get_missing_range() shows how far they got.
   std::expected<void, SourceFailure> receive_from_peer(const SourcePart& part, uint64_t end);
@@ -41,7 +43,7 @@ class PeerFetch {
   const ByteRange range_;
   FetchState& state_;
   const CallContext& context_;
-  const DownloadWindow::Order order_;
+  DownloadWindow::Order order_;
   const DownloadWindow::Fetch registration_;
   format::BlockAssembler assembler_;
   std::vector<Hash> block_hashes_;                      // Empty until a part has been verified.

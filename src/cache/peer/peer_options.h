@@ -9,7 +9,7 @@ namespace sparsefs::cache {
 struct PeerTimeouts {
   // The timeout of a request follows the observed latency between these bounds. It starts at `initial_response`.
   Duration min_response{750};
-  Duration initial_response{1500};
+  Duration initial_response{3000};
   Duration max_response = std::chrono::seconds(8);
   // For a peer that keeps reporting a live fetch. Long, because all hosts would turn to a throttled store at once.
   Duration pending = std::chrono::seconds(60);

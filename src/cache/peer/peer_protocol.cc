@@ -69,6 +69,7 @@ Result<LookupRequest> decode_lookup_request(ByteSpan bytes) {
 Buffer encode_lookup_response(const LookupResponse& response) {
   format::ByteEncoder encoder;
   encoder.write_varint(response.ticket);
+  encoder.write_varint(response.age.count());
   encoder.write_varint(response.parts.size());
   for (const SourcePart& part : response.parts) {
     encoder.write_string(part.source);
@@ -81,6 +82,7 @@ Buffer encode_lookup_response(const LookupResponse& response) {
 Result<LookupResponse> decode_lookup_response(ByteSpan bytes, const LookupRequest& request) {
   format::ByteDecoder decoder(bytes);
   LookupResponse response{decoder.read_varint(kUnassignedTicket - 1)};
+  response.age = std::chrono::microseconds(decoder.read_varint(kMaxAge.count()));
   response.parts.resize(decoder.read_varint(format::count_blocks(request.range.length)));
   uint64_t position = request.range.offset;
   bool are_parts_valid = true;

@@ -19,7 +19,9 @@ inline constexpr int kStatusAbsent = 404;
 inline constexpr int kStatusBusy = 503;  // The peer's uplink carries its own puts, or is too slow.
 
 inline constexpr size_t kMaxPeerAddressLength = 300;
+inline constexpr int kMaxLookupCount = 6;  // For one fetch, before it turns to the store.
 inline constexpr Duration kMaxPollTime = std::chrono::seconds(1);
+inline constexpr std::chrono::microseconds kMaxAge = std::chrono::seconds(4);
 // The upload share of a host is the percentage of chunks that it serves. It is 0 while the host has puts.
 inline constexpr uint8_t kFullShare = 100;
 
@@ -51,6 +53,8 @@ struct LookupResponse {
   Ticket ticket = kStoreTicket;
   // They cover the range in order. Empty if the lookup was deferred; `ticket` is then the number of holders.
   std::vector<SourcePart> parts;
+  // Since the first lookup of these blocks, up to kMaxAge. It lets all hosts fetch chunks in the same order.
+  std::chrono::microseconds age{0};
 
   bool has_peer() const;
   bool operator==(const LookupResponse&) const = default;

@@ -8,8 +8,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRateInterval = 250ms;
-constexpr Duration kReductionTime = 10s;
+constexpr Duration kRateInterval = 500ms;
+// A reduction that follows the last within kMaxReductionTime lasts four times as long.
+constexpr Duration kMinReductionTime = 3s;
+constexpr Duration kMaxReductionTime = 48s;
 constexpr double kMinRateRatio = 0.7;
 // The share of a slow host leaves part of its uplink free, because its chunks come in bursts.
 constexpr double kSlowUplinkLoad = 0.6;
@@ -47,15 +49,23 @@ void UploadPolicy::record_missed_rate(uint64_t expected_rate) {
   const double ratio = byte_count / std::chrono::duration<double>(kRateInterval).count() / expected_rate;
   spdlog::info("KNOB missed ratio {:.2f}", ratio);
   if (ratio >= kMinRateRatio) return;
-  const auto share = std::max(kMinShare, static_cast<uint8_t>(ratio * kSlowUplinkLoad * kFullShare));
-  reduced_share_ = now < reduction_end_time_ ? std::min(reduced_share_, share) : share;
-  reduction_end_time_ = now + kReductionTime;
+  reduce_share(std::max(kMinShare, static_cast<uint8_t>(ratio * kSlowUplinkLoad * kFullShare)), now);
 }
 
 void UploadPolicy::record_slow_download() {
   MutexLock lock(mutex_);
-  reduced_share_ = kMinShare;
-  reduction_end_time_ = clock_.now() + kReductionTime;
+  reduce_share(kMinShare, clock_.now());
+}
+
+void UploadPolicy::reduce_share(uint8_t share, Deadline now) {
+  if (now < reduction_end_time_) {
+    reduced_share_ = std::min(reduced_share_, share);
+    return;
+  }
+  const bool is_repeated = now < reduction_end_time_ + kMaxReductionTime;
+  reduction_time_ = std::clamp(is_repeated ? 4 * reduction_time_ : 0s, kMinReductionTime, kMaxReductionTime);
+  reduction_end_time_ = now + reduction_time_;
+  reduced_share_ = share;
 }
 
 void UploadPolicy::forget_old_uploads(Deadline now) {

@@ -30,6 +30,7 @@ class UploadPolicy {
     uint64_t byte_count = 0;
   };
 
+  void reduce_share(uint8_t share, Deadline now) REQUIRES(mutex_);
   void forget_old_uploads(Deadline now) REQUIRES(mutex_);
 
   const Clock& clock_;
@@ -38,6 +39,7 @@ class UploadPolicy {
   Mutex mutex_;
   std::deque<Upload> recent_uploads_ GUARDED_BY(mutex_);  // At most one for each millisecond.
   uint8_t reduced_share_ GUARDED_BY(mutex_) = kFullShare;
+  Duration reduction_time_ GUARDED_BY(mutex_){0};
   Deadline reduction_end_time_ GUARDED_BY(mutex_);
   Deadline next_start_time_ GUARDED_BY(mutex_);
 };
