@@ -362,7 +362,8 @@ void FillTable::run_fill(const FillPointer& fill) {
     if (!context) return finish_fill(fill, make_error(ErrorCode::kCancelled, "no reader needs the blocks"));
     auto result = source->fetch(fill->chunk, fill->range, fill->fetch_state, *context);
     if (!has_error_code(result, ErrorCode::kUnavailable)) return finish_fill(fill, std::move(result));
-    if (fill->prefetch_token && SteadyClock::now() >= context->deadline) {
+    // Other hosts depend on a fetch that waits for a peer, and it adds no load to the store.
+    if (fill->prefetch_token && fill->fetch_state.ticket == kStoreTicket && SteadyClock::now() >= context->deadline) {
       suspend_prefetches(*fill);
       return finish_fill(fill, std::move(result));
     }

@@ -105,7 +105,7 @@ class Distribution {
     const Reader& reader = readers_[fetch->host_index];
     if (is_frozen(reader)) return;
     if (++fetch->lookup_count > cache::kMaxLookupCount) return receive_chunk(fetch, store_);
-    const Hash id = compute_hash(as_byte_span(std::to_string(fetch->chunk_index)));
+    const Hash id = compute_hash({as_byte_span(std::to_string(fetch->chunk_index))});
     cache::LookupRequest request{reader.address, {{1, id}, kChunkSize}, {0, kChunkSize}, fetch->ticket};
     request.upload_share = has_puts(reader) ? 0 : cache::kFullShare;
     if (failure) {

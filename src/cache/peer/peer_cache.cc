@@ -37,7 +37,7 @@ class PeerCache::FileSource : public BlockSource, public std::enable_shared_from
       const std::optional<LookupResponse> response = look_up(request, context);
       if (!response || !response->has_peer()) break;
       state.ticket = request.ticket = std::min(request.ticket, response->ticket);
-      fetch.advance_order(SteadyClock::now() - response->age);
+      fetch.advance_start_time(SteadyClock::now() - response->age);
       if (TRY(receive_parts(*response, fetch, request))) return fetch.get_blocks();
       if (context.is_expired()) break;
       peers_.source_failure_counter_.Increment();

@@ -21,14 +21,18 @@ PeerFetch::PeerFetch(const Services& services, const format::ChunkRef& chunk, By
       range_(range),
       state_(state),
       context_(context),
-      order_(context.priority, SteadyClock::now()),
-      registration_(services.downloads),
+      registration_(services.downloads, chunk, context.priority),
       assembler_(chunk, range),
       position_(range.offset) {}
 
 std::expected<void, SourceFailure> PeerFetch::receive_from_peer(const SourcePart& part, uint64_t end) {
   DownloadWindow& downloads = services_.downloads;
-  BlockRequest request{.chunk = chunk_, .is_last_resort = part.is_last_resort};
+  BlockRequest request{.chunk = chunk_, .range = range_, .is_last_resort = part.is_last_resort};
+  // The running poll would delay the news by its poll time at each hop.
+  registration_.set_urgency_callback([&client = services_.client, part, hint = request](uint32_t fetch_count) mutable {
+    hint.min_fetch_count = fetch_count;
+    client.send_hint(part.source, hint);
+  });
   uint64_t available_end = position_;
   bool is_source_overloaded = false;
   Deadline progress_time = SteadyClock::now();
@@ -40,12 +44,13 @@ std::expected<void, SourceFailure> PeerFetch::receive_from_peer(const SourcePart
     }
     std::optional<DownloadWindow::Transfer> transfer;
     if (available_end > position_) {
-      transfer = downloads.start_transfer(available_end - position_, order_, context_);
+      transfer = downloads.start_transfer(registration_, DownloadWindow::Source::kPeer, available_end - position_, context_);
       if (!transfer) return std::unexpected(SourceFailure::kAbsent);
     }
     request.range = {position_, end - position_};
     request.max_length = transfer ? format::count_blocks(transfer->size) * format::kBlockSize : downloads.start_poll();
     request.ticket = state_.ticket;
+    request.min_fetch_count = registration_.get_min_fetch_count();
     request.poll_time = std::clamp(pending_time / 8, kMinPollTime, kMaxPollTime);
     request.needs_hashes = block_hashes_.empty() && request.max_length > 0;
     const auto result = request_blocks(part.source, request);
@@ -99,12 +104,12 @@ std::expected<std::optional<BlockResponse>, SourceFailure> PeerFetch::request_bl
 void PeerFetch::take_store_sample(uint64_t end) {
   const CallContext context = context_.with_timeout(services_.downloads.get_response_timeout());
   const uint64_t size = std::min(end - position_, kStoreSampleSize);
-  std::ignore = get_from_store(services_.downloads.start_whole_store_transfer(size), context);
+  std::ignore = get_from_store(services_.downloads.start_store_sample(size), context);
 }
 
 Status PeerFetch::receive_from_store(uint64_t end) {
   while (position_ < end) {
-    const auto transfer = services_.downloads.start_store_transfer(end - position_, order_, context_);
+    const auto transfer = services_.downloads.start_transfer(registration_, DownloadWindow::Source::kStore, end - position_, context_);
     if (!transfer) return make_error(ErrorCode::kUnavailable, "the fetch expired behind other fetches");
     TRY(get_from_store(*transfer, context_));
   }

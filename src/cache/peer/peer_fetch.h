@@ -21,8 +21,7 @@ class PeerFetch {
   PeerFetch(const Services& services, const format::ChunkRef& chunk, ByteRange range, FetchState& state,
             const CallContext& context);
 
-  // Moves the fetch ahead of those that started after `time`.
-  void advance_order(Deadline time) { order_.second = std::min(order_.second, time); }
+  void advance_start_time(Deadline time) { registration_.advance_start_time(time); }
   ByteRange get_missing_range() const { return {position_, range_.end() - position_}; }
   // These receive the blocks up to the offset `end`. After a failure, get_missing_range() shows how far they got.
   std::expected<void, SourceFailure> receive_from_peer(const SourcePart& part, uint64_t end);
@@ -43,8 +42,7 @@ class PeerFetch {
   const ByteRange range_;
   FetchState& state_;
   const CallContext& context_;
-  DownloadWindow::Order order_;
-  const DownloadWindow::Fetch registration_;
+  DownloadWindow::Fetch registration_;
   format::BlockAssembler assembler_;
   std::vector<Hash> block_hashes_;                      // Empty until a part has been verified.
   std::optional<format::VerifiedBlocks> store_blocks_;  // If the store has sent the whole range.

@@ -110,6 +110,7 @@ Buffer encode_block_request(const BlockRequest& request) {
   encoder.write_varint(request.needs_hashes);
   encoder.write_varint(request.is_last_resort);
   encoder.write_varint(request.missed_rate);
+  encoder.write_varint(request.min_fetch_count);
   return Buffer::copy_from(encoder.get_bytes());
 }
 
@@ -123,6 +124,7 @@ Result<BlockRequest> decode_block_request(ByteSpan bytes) {
   request.needs_hashes = decoder.read_varint(1) != 0;
   request.is_last_resort = decoder.read_varint(1) != 0;
   request.missed_rate = decoder.read_varint();
+  request.min_fetch_count = decoder.read_varint(UINT32_MAX);
   if (!is_at_end(decoder) || !has_blocks || request.max_length % format::kBlockSize != 0) {
     return make_error(ErrorCode::kInvalidArgument, "malformed block request of {} bytes", bytes.size());
   }

@@ -69,6 +69,7 @@ struct BlockRequest {
   bool needs_hashes = false;
   bool is_last_resort = false;
   uint64_t missed_rate = 0;  // If positive, this peer has been far slower than the requester's rate, in bytes a second.
+  uint32_t min_fetch_count = 0;  // See DownloadWindow::Fetch.
 
   bool operator==(const BlockRequest&) const = default;
 };

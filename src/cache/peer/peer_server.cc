@@ -94,7 +94,7 @@ void PeerServer::handle_request(const net::HttpRequest& request, net::HttpRespon
   ++request_count_;
   if (decoded->missed_rate > 0) uploads_.record_missed_rate(decoded->missed_rate);
   if (!is_serving(*decoded)) return respond({kStatusBusy});
-  downloads_.record_block_request();
+  downloads_.record_block_request(decoded->chunk, decoded->min_fetch_count);
   if (++running_count_ > kMaxRunningCount) {
     --running_count_;
     return respond({kStatusBusy});

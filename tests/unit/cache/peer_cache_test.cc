@@ -133,13 +133,13 @@ TEST_F(PeerCacheTest, StoreSendsOneCopyToMoreHostsThanTrackers) {
 TEST_F(PeerCacheTest, HostsWaitForAPeerWhileTheStoreIsStalled) {
   for (int index = 0; index < 6; ++index)
     net::get_value(add_host().get_trees().find_extents(revision_, {0, 1}, net::make_test_context()));
-  store_.get_count = 0;
+  store_.get_bytes = 0;
   store_.stalls_gets = true;
   auto reads = start_reads();
   EXPECT_EQ(reads.front().wait_for(std::chrono::seconds(3)), std::future_status::timeout);  // Spans several polls.
   store_.stalls_gets = false;
   for (auto& read : reads) read.get();
-  EXPECT_EQ(store_.get_count, kChunkCount);
+  EXPECT_EQ(store_.get_bytes, kFileSize);
 }
 
 TEST_F(PeerCacheTest, SmallRandomReadsContactNeitherEtcdNorPeers) {

@@ -3,6 +3,7 @@
 #include "cache/peer/download_window.h"
 #include "cache/peer/upload_policy.h"
 #include "support/manual_clock.h"
+#include "support/wait.h"
 
 namespace sparsefs::cache {
 namespace {
@@ -111,16 +112,32 @@ TEST(DownloadWindowTest, TimeoutFollowsTheLatencyWithinItsBounds) {
   EXPECT_EQ(window.get_response_timeout(), timeouts.max_response);
 }
 
-TEST(DownloadWindowTest, AdmitsATransferOnlyWhileTheWindowHasRoom) {
+TEST(DownloadWindowTest, GetsAreWholeAndBoundedUntilTheHostRelays) {
   DownloadWindow window({});
+  const DownloadWindow::Fetch fetch(window, {}, Priority::kDemandRead);
   const auto start_transfer = [&](Duration timeout) {
-    return window.start_transfer(4 * kMiB, {}, {make_deadline(timeout)});
+    return window.start_transfer(fetch, DownloadWindow::Source::kStore, 4 * kMiB, {make_deadline(timeout)});
   };
-  const auto first = start_transfer(1min);
-  ASSERT_TRUE(first && start_transfer(1min));
-  EXPECT_FALSE(start_transfer(10ms));
-  window.finish_peer_transfer(first.value_or(DownloadWindow::Transfer()), 0, "peer:1", 0, 0);
-  EXPECT_TRUE(start_transfer(1min));
+  int whole_get_count = 0;
+  while (const auto transfer = start_transfer(10ms)) {
+    ASSERT_EQ(transfer->size, 4 * kMiB);
+    ASSERT_LT(++whole_get_count, 100);
+  }
+  EXPECT_GT(whole_get_count, 1);
+  wait_until([&] {
+    window.record_block_request({}, 1);
+    return start_transfer(10ms).value_or(DownloadWindow::Transfer{.size = kMiB}).size < kMiB;
+  });
+}
+
+TEST(DownloadWindowTest, PassesOnTheFetchCountOfTheNarrowestWaitingHost) {
+  DownloadWindow window({});
+  const format::ChunkRef chunk{.length = 1};
+  DownloadWindow::Fetch awaited(window, chunk, Priority::kReadAhead);
+  DownloadWindow::Fetch other(window, {}, Priority::kReadAhead);
+  window.record_block_request(chunk, 1);
+  EXPECT_EQ(awaited.get_min_fetch_count(), 1);
+  EXPECT_EQ(other.get_min_fetch_count(), 2);
 }
 
 }  // namespace
