@@ -170,7 +170,6 @@ class Fleet:
                 time.sleep(link_seconds / 3)
                 self.cluster.signal_node(hosts[victim_index], victim_signal)
             seconds = sorted(map(wait_for_read, counted))
-        print("  ", " ".join(f"{s / link_seconds:.2f}" for s in seconds))  # KNOB
         after = [self.get_stats(hosts[index]) for index in counted]
         if victim_signal:
             self.restart_mount(hosts[victim_index])
@@ -308,11 +307,4 @@ def main(argument_list: list[str]) -> None:
         for name in (arguments.scenarios or list(SCENARIOS)) * arguments.rounds:
             for figure, value in SCENARIOS[name](fleet).items():
                 samples[name][figure].append(value)
-            print(name, {k: round(v[-1], 2) for k, v in samples[name].items()}, os.getloadavg()[0], flush=True)  # KNOB
-            import re; cnt = lambda o: sum(map(int, re.findall(r"dropped (\d+)", o)))  # KNOB
-            up = 0  # KNOB
-            for h in fleet.readers:  # KNOB
-                with fleet.cluster.enter_namespace(h): up += cnt(run_command("tc", "-s", "qdisc").stdout)  # KNOB
-            print("   drops down", cnt(run_command("tc", "-s", "qdisc").stdout), "up", up)  # KNOB
-            os.system(f"rm -rf /tmp/peers_logs; mkdir /tmp/peers_logs; cp {fleet.cluster.directory}/*.log /tmp/peers_logs")  # KNOB
     print_samples(samples)

@@ -1,7 +1,6 @@
 #include "cache/peer/chunk_tracker.h"
 
 #include <algorithm>
-#include "cache/peer/knob.h"
 
 namespace sparsefs::cache {
 namespace {
@@ -13,7 +12,7 @@ constexpr Duration kHolderLifetime = 10min;  // An older holder has probably evi
 constexpr Duration kShareLifetime = 2s;
 // From this depth on, a host offers a second copy of one chunk in kBranchInterval. The depth then grows with the
 // logarithm of the number of hosts, and no uplink carries more than 1.125 copies.
-const uint32_t kMinBranchDepth = knob("kMinBranchDepth", 24);
+constexpr uint32_t kMinBranchDepth = 24;
 constexpr uint64_t kBranchInterval = 8;
 // Slow uplinks are used once the store has sent this many copies, and one more for each kHoldersPerStoreCopy holders.
 constexpr size_t kMinStoreCopyCount = 2;

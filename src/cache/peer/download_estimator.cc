@@ -2,14 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
-#include "cache/peer/knob.h"
 
 namespace sparsefs::cache {
 namespace {
 
 using namespace std::chrono_literals;
 
-const uint64_t kMinWindowSize = knob("kMinWindowSize", 768 * kKiB);
+constexpr uint64_t kMinWindowSize = 768 * kKiB;
 constexpr uint64_t kMaxWindowSize = 128 * kMiB;
 constexpr Duration kTargetLatency = 30ms;
 constexpr Duration kAdjustmentInterval = 150ms;
@@ -18,7 +17,7 @@ constexpr double kMinUtilization = 0.85;
 constexpr double kWindowGrowth = 1.3;
 constexpr double kWindowDecay = 0.95;
 // A peer that is late usually has a full queue, which a larger window makes worse. A bucket can be far away.
-const double kMaxWindowFactor = knob("kMaxWindowFactor", 2);
+constexpr double kMaxWindowFactor = 2;
 constexpr double kMaxStoreWindowFactor = 16;
 // A rate limiter lets this much pass at once, which says nothing about its rate.
 constexpr uint64_t kBurstSize = 256 * kKiB;
@@ -30,7 +29,7 @@ constexpr Duration kLatencyHalfLife = 2s;
 
 // A source is evaluated once it has had blocks to send for this long, with no gap of this length.
 constexpr Duration kEvaluationTime = 500ms;
-const double kMaxSlowdown = knob("kMaxSlowdown", 1.45);
+constexpr double kMaxSlowdown = 1.45;
 constexpr double kOverloadSlowdown = 4;
 // If every source seems slow, then this host has become slower, and the complaints must end.
 constexpr double kPeakDecay = 0.9;
@@ -109,7 +108,6 @@ DownloadEstimator::Verdict DownloadEstimator::finish_peer_transfer(const Transfe
   statistics.last_total_bytes = received_bytes_;
   if (statistics.busy_time < kEvaluationTime) return {};
   const Verdict verdict = evaluate_source(statistics, backlog_bytes, source_rate, now);
-  spdlog::info("KNOB eval {} busy {:.2f} rate {:.1f} peak {} src {} miss {} sample {} slow {} maxlat {}", source, to_seconds(statistics.busy_time), statistics.received_bytes/to_seconds(statistics.busy_time)/1048576, peak_rate_>>20, source_rate>>20, verdict.missed_rate>>20, verdict.needs_store_sample, verdict.is_download_slow, max_latency_.count()/1000000);
   statistics = {now, {}, 0, received_bytes_};
   return verdict;
 }

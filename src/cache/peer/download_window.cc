@@ -42,11 +42,6 @@ void DownloadWindow::Fetch::advance_start_time(Deadline time) {
   start_time_ = std::min(start_time_, time);
 }
 
-void DownloadWindow::Fetch::set_urgency_callback(std::function<void(uint32_t)> callback) {
-  MutexLock lock(window_.mutex_);
-  on_urgent_ = std::move(callback);
-}
-
 uint32_t DownloadWindow::Fetch::get_min_fetch_count() {
   MutexLock lock(window_.mutex_);
   return std::min<uint32_t>(waiter_fetch_count_, window_.fetches_.size());
@@ -173,10 +168,7 @@ void DownloadWindow::record_block_request(const format::ChunkRef& chunk, uint32_
   MutexLock lock(mutex_);
   relay_end_time_ = make_deadline(kRelayTime);
   for (auto [entry, end] = fetches_.equal_range(chunk); entry != end; ++entry) {
-    Fetch& fetch = *entry->second;
-    const bool was_urgent = fetch.is_urgent(fetches_.size());
-    fetch.waiter_fetch_count_ = std::min(fetch.waiter_fetch_count_, fetch_count);
-    if (!was_urgent && fetch.is_urgent(fetches_.size()) && fetch.on_urgent_) fetch.on_urgent_(fetch.waiter_fetch_count_);
+    entry->second->waiter_fetch_count_ = std::min(entry->second->waiter_fetch_count_, fetch_count);
   }
 }
 

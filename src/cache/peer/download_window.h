@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <vector>
 
@@ -30,8 +29,6 @@ class DownloadWindow {
     void advance_start_time(Deadline time);
     // The fewest running fetches of any host that waits for this one, directly or not, or of this host.
     uint32_t get_min_fetch_count();
-    // `callback` receives that count when it makes the fetch urgent. It runs under the window's lock.
-    void set_urgency_callback(std::function<void(uint32_t)> callback);
 
    private:
     friend class DownloadWindow;
@@ -44,7 +41,6 @@ class DownloadWindow {
     // These are guarded by the window's mutex.
     Deadline start_time_ = SteadyClock::now();
     uint32_t waiter_fetch_count_ = UINT32_MAX;
-    std::function<void(uint32_t)> on_urgent_;
   };
 
   enum class Source { kPeer, kStore };

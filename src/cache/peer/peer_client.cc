@@ -78,11 +78,6 @@ Result<net::HttpResponse> PeerClient::request_blocks(const std::string& address,
   return states_->exclude_peer(address, {ErrorCode::kUnavailable, std::format("status {}", response->status)});
 }
 
-void PeerClient::send_hint(const std::string& address, const BlockRequest& request) {
-  http_.send_async(address, {"POST", std::string(kBlocksTarget), {}, {encode_block_request(request)}},
-                   {make_deadline(kProbeTimeout)}, [](const Result<net::HttpResponse>&) {});
-}
-
 void PeerClient::mark_slow(const std::string& address, Duration duration) {
   MutexLock lock(states_->mutex);
   std::erase_if(states_->slow_mark_expiries,

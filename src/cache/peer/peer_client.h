@@ -22,8 +22,6 @@ class PeerClient {
   // Sends one request. The status of the result is 200, kStatusPending, kStatusAbsent or kStatusBusy.
   Result<net::HttpResponse> request_blocks(const std::string& address, const BlockRequest& request,
                                            const CallContext& context);
-  // Only posts the request, and ignores its response.
-  void send_hint(const std::string& address, const BlockRequest& request);
   // For a failure that the caller has found.
   void exclude_peer(const std::string& address, Error error) { states_->exclude_peer(address, std::move(error)); }
 

@@ -27,12 +27,7 @@ PeerFetch::PeerFetch(const Services& services, const format::ChunkRef& chunk, By
 
 std::expected<void, SourceFailure> PeerFetch::receive_from_peer(const SourcePart& part, uint64_t end) {
   DownloadWindow& downloads = services_.downloads;
-  BlockRequest request{.chunk = chunk_, .range = range_, .is_last_resort = part.is_last_resort};
-  // The running poll would delay the news by its poll time at each hop.
-  registration_.set_urgency_callback([&client = services_.client, part, hint = request](uint32_t fetch_count) mutable {
-    hint.min_fetch_count = fetch_count;
-    client.send_hint(part.source, hint);
-  });
+  BlockRequest request{.chunk = chunk_, .is_last_resort = part.is_last_resort};
   uint64_t available_end = position_;
   bool is_source_overloaded = false;
   Deadline progress_time = SteadyClock::now();

@@ -1,7 +1,6 @@
 #include "cache/peer/upload_policy.h"
 
 #include <algorithm>
-#include "cache/peer/knob.h"
 
 namespace sparsefs::cache {
 namespace {
@@ -47,7 +46,6 @@ void UploadPolicy::record_missed_rate(uint64_t expected_rate) {
   uint64_t byte_count = 0;
   for (const Upload& upload : recent_uploads_) byte_count += upload.byte_count;
   const double ratio = byte_count / std::chrono::duration<double>(kRateInterval).count() / expected_rate;
-  spdlog::info("KNOB missed ratio {:.2f}", ratio);
   if (ratio >= kMinRateRatio) return;
   reduce_share(std::max(kMinShare, static_cast<uint8_t>(ratio * kSlowUplinkLoad * kFullShare)), now);
 }
