@@ -194,8 +194,8 @@ class Fleet:
     def measure_uneven_readers(self) -> Figures:
         """Readers have 1 to 32 threads, and start within a tenth of the link time."""
         max_delay = self.compute_link_seconds(self.delta_bytes) / 10
-        choose_thread_count = lambda: self.random.choice([1, 2, 8, 32])  # noqa: E731
-        patterns = [Pattern(choose_thread_count(), False, self.random.uniform(0, max_delay)) for _ in self.readers]
+        thread_counts = self.random.choices([1, 2, 8, 32], k=len(self.readers))
+        patterns = [Pattern(count, delay_seconds=self.random.uniform(0, max_delay)) for count in thread_counts]
         return self.distribute(self.publish_deltas(), patterns)
 
     def measure_slow_uplinks(self, divisor: int) -> Figures:
@@ -219,7 +219,9 @@ class Fleet:
         config = {"cache.peer_listen_address": f"127.0.0.1:{PROXY_PORT}"}
         self.restart_mount(host, config | {"cache.peer_advertise_address": f"{address}:{PROXY_PORT}"})
         with self.cluster.enter_namespace(host):
-            proxy = CorruptingProxy((address, PROXY_PORT), ("127.0.0.1", PROXY_PORT), self.cluster.get_config_path(host))
+            proxy = CorruptingProxy(
+                (address, PROXY_PORT), ("127.0.0.1", PROXY_PORT), self.cluster.get_config_path(host)
+            )
         with proxy:
             patterns = [Pattern(), *[Pattern(delay_seconds=0.05)] * (len(self.readers) - 1)]
             figures = self.distribute(self.publish_deltas(), patterns)

@@ -44,7 +44,9 @@ class CorruptingProxy:
 
     async def _forward_messages(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.closing(writer):
-            target_reader, target_writer = await asyncio.open_connection(*self._target_address, ssl=self._client_context)
+            target_reader, target_writer = await asyncio.open_connection(
+                *self._target_address, ssl=self._client_context
+            )
             with contextlib.closing(target_writer):
                 while True:
                     target_writer.writelines(await read_message(reader))

@@ -26,8 +26,8 @@ class BlockSource {
   virtual ~BlockSource() = default;
 
   // Has the contract of ChunkStore::get(). Sets `state.ticket`.
-  virtual Result<format::VerifiedBlocks> fetch(const format::ChunkRef& chunk, ByteRange range,
-                                               FetchState& state, const CallContext& context) = 0;
+  virtual Result<format::VerifiedBlocks> fetch(const format::ChunkRef& chunk, ByteRange range, FetchState& state,
+                                               const CallContext& context) = 0;
 };
 
 class StoreSource : public BlockSource {

@@ -29,7 +29,8 @@ struct Reader {
   Reader(const DistributionScenario& scenario, size_t index)
       : address(std::to_string(index)),
         uplink(scenario.fleet, scenario.fleet.host_link_gbit),
-        downlink(scenario.fleet, std::min(scenario.fleet.host_link_gbit, scenario.receive_gib_per_second * kGiB / kBytesPerGbit)) {}
+        downlink(scenario.fleet,
+                 std::min(scenario.fleet.host_link_gbit, scenario.receive_gib_per_second * kGiB / kBytesPerGbit)) {}
 
   std::string address;
   Link uplink;
@@ -90,8 +91,9 @@ class Distribution {
   // As read-ahead does, a host stays within `fetch_count` chunks of the first that it lacks.
   void start_fetches(size_t host_index) {
     Reader& reader = readers_[host_index];
-    while (reader.next_chunk_index < scenario_.chunk_count &&
-           (reader.fetches.empty() || reader.next_chunk_index < reader.fetches.begin()->first + scenario_.fetch_count)) {
+    while (
+        reader.next_chunk_index < scenario_.chunk_count &&
+        (reader.fetches.empty() || reader.next_chunk_index < reader.fetches.begin()->first + scenario_.fetch_count)) {
       const auto fetch = std::make_shared<Fetch>(host_index, reader.next_chunk_index++);
       reader.fetches[fetch->chunk_index] = fetch;
       look_up(fetch, std::nullopt);
@@ -150,7 +152,8 @@ class Distribution {
     report_.store_copies += &sender == &store_;
     simulation_.schedule_at(sender.enqueue_bytes(simulation_.now(), kChunkSize), [this, fetch] {
       const TimePoint arrival_time = readers_[fetch->host_index].downlink.enqueue_bytes(simulation_.now(), kChunkSize);
-      simulation_.schedule_at(arrival_time + to_duration(scenario_.hop_seconds), [this, fetch] { finish_fetch(*fetch); });
+      simulation_.schedule_at(arrival_time + to_duration(scenario_.hop_seconds),
+                              [this, fetch] { finish_fetch(*fetch); });
     });
   }
 
@@ -176,9 +179,11 @@ class Distribution {
 
 std::string DistributionReport::format_summary() const {
   return std::format(
-      "slowest {:.2f} s ({:.2f} link times), median {:.2f} s; the store sent {:.3f} copies, a host at most {:.2f}; {:.0f} "
+      "slowest {:.2f} s ({:.2f} link times), median {:.2f} s; the store sent {:.3f} copies, a host at most {:.2f}; "
+      "{:.0f} "
       "lookups per host",
-      slowest_seconds, slowest_seconds / link_seconds, median_seconds, store_copies, max_upload_copies, lookups_per_host);
+      slowest_seconds, slowest_seconds / link_seconds, median_seconds, store_copies, max_upload_copies,
+      lookups_per_host);
 }
 
 DistributionReport simulate_distribution(const DistributionScenario& scenario) { return Distribution(scenario).run(); }

@@ -84,6 +84,7 @@ int main(int argument_count, char** arguments) {
   CLI::App& reads = *app.add_subcommand("reads", "Simulates the distribution of a revision instead (distribution.h)");
   sparsefs::simulator::add_distribution_options(reads, distribution);
   CLI11_PARSE(app, argument_count, arguments);
-  std::cout << (reads ? simulate_distribution(distribution).format_summary() : simulate_fleet(scenario).format_summary())
+  std::cout << (reads ? simulate_distribution(distribution).format_summary()
+                      : simulate_fleet(scenario).format_summary())
             << '\n';
 }

@@ -171,8 +171,9 @@ LookupResponse ChunkTracker::assign_sources(const LookupRequest& request) {
 }
 
 void ChunkTracker::add_holder(Entry& entry, Holder holder, bool is_relay) {
-  const bool branches = holder.depth >= kMinBranchDepth &&
-                        (compute_peer_hash(holder.host->address, 0) + entry.chunk.key.id.bytes[0]) % kBranchInterval == 0;
+  const bool branches =
+      holder.depth >= kMinBranchDepth &&
+      (compute_peer_hash(holder.host->address, 0) + entry.chunk.key.id.bytes[0]) % kBranchInterval == 0;
   const Offer offer{static_cast<uint32_t>(entry.holders.size()), holder.blocks};
   if (is_relay) entry.offers.insert(entry.offers.end(), branches ? 2 : 1, offer);
   while (entry.offers.size() > kMaxOfferCount) entry.offers.erase(entry.offers.begin());

@@ -38,7 +38,7 @@ class ChunkTracker {
     CoverageMap blocks;  // Empty once it has failed.
     Ticket ticket = kStoreTicket;
     Deadline expiry;
-    Deadline root_time;  // When the root of its tree asked.
+    Deadline root_time;                 // When the root of its tree asked.
     uint32_t source_index = kNoHolder;  // Of the first part.
     uint32_t depth = 0;
   };

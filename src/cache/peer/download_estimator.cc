@@ -71,10 +71,11 @@ void DownloadEstimator::raise_peak(uint64_t byte_count, SteadyClock::duration du
 // The latency of a busy source can be far above its minimum, so the window grows while it keeps the link from filling.
 void DownloadEstimator::adjust_window(Deadline now) {
   if (now < window_interval_.start_time + kAdjustmentInterval) return;
-  const double rate = (received_bytes_ - window_interval_.excluded_bytes) / to_seconds(now - window_interval_.start_time);
+  const double rate =
+      (received_bytes_ - window_interval_.excluded_bytes) / to_seconds(now - window_interval_.start_time);
   const bool is_limiting = full_window_count_ >= kMinFullWindowCount && rate < kMinUtilization * peak_rate_;
   window_factor_ = std::clamp(window_factor_ * (is_limiting ? kWindowGrowth : kWindowDecay), 1.0,
- store_transfer_count_ > 0 ? kMaxStoreWindowFactor : kMaxWindowFactor);
+                              store_transfer_count_ > 0 ? kMaxStoreWindowFactor : kMaxWindowFactor);
   window_interval_ = {now, received_bytes_};
   full_window_count_ = 0;
 }
@@ -116,7 +117,8 @@ DownloadEstimator::Verdict DownloadEstimator::evaluate_source(const SourceStatis
                                                               uint64_t backlog_bytes, uint64_t source_rate,
                                                               Deadline now) {
   if (kMaxSlowdown * statistics.received_bytes < peak_rate_ * to_seconds(statistics.busy_time)) {
-    const Verdict verdict{peak_rate_, kOverloadSlowdown * statistics.received_bytes < peak_rate_ * to_seconds(statistics.busy_time)};
+    const Verdict verdict{
+        peak_rate_, kOverloadSlowdown * statistics.received_bytes < peak_rate_ * to_seconds(statistics.busy_time)};
     peak_rate_ = std::max<uint64_t>(1, peak_rate_ * kPeakDecay);
     return verdict;
   }

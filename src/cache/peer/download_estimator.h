@@ -75,13 +75,13 @@ class DownloadEstimator {
   size_t store_transfer_count_ = 0;
   Interval busy_interval_;  // Since no transfer was running.
   Interval long_interval_;
-  Interval window_interval_;  // Since the last adjustment of the window.
+  Interval window_interval_;      // Since the last adjustment of the window.
   size_t full_window_count_ = 0;  // In that interval.
   double window_factor_ = 1;
   uint64_t peak_rate_ = 0;
   Deadline peak_time_;
   std::optional<Deadline> store_sample_time_;  // When one was received or requested.
-  int slow_download_count_ = 0;  // Of consecutive evaluations.
+  int slow_download_count_ = 0;                // Of consecutive evaluations.
   SteadyClock::duration max_latency_{};
   std::optional<Deadline> last_latency_time_;
   std::map<std::string, SourceStatistics> sources_;

@@ -97,8 +97,8 @@ bool DownloadWindow::try_admit(Waiter& waiter, uint64_t urgent_count, Deadline n
   } else {
     // An urgent fetch has no request between its turns, so the others must leave it room.
     const bool is_urgent = waiter.fetch.is_urgent(fetches_.size());
-    const uint64_t turn_size =
-        divide_window(std::clamp<uint64_t>(is_urgent ? urgent_count : fetches_.size(), kMinTransferCount, kMaxTransferCount));
+    const uint64_t turn_size = divide_window(
+        std::clamp<uint64_t>(is_urgent ? urgent_count : fetches_.size(), kMinTransferCount, kMaxTransferCount));
     const uint64_t limit = estimator_.get_window_size() / (urgent_count > 0 && !is_urgent ? 2 : 1);
     if (requested_bytes_ + turn_size > limit) {
       estimator_.record_full_window();

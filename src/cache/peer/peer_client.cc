@@ -70,7 +70,7 @@ Result<net::HttpResponse> PeerClient::request_blocks(const std::string& address,
   if (is_excluded(address)) return make_error(ErrorCode::kUnavailable, "peer {} is excluded", address);
   Result<net::HttpResponse> response =
       send_on_this_thread(http_, address, {"POST", std::string(kBlocksTarget), {}, {encode_block_request(request)}},
-                 context.with_timeout(request.poll_time + downloads_->get_response_timeout()));
+                          context.with_timeout(request.poll_time + downloads_->get_response_timeout()));
   if (!response) return context.is_expired() ? response : states_->exclude_peer(address, response.error());
   if (std::ranges::contains(std::array{200, kStatusPending, kStatusAbsent, kStatusBusy}, response->status)) {
     return response;

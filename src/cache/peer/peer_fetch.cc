@@ -39,7 +39,8 @@ std::expected<void, SourceFailure> PeerFetch::receive_from_peer(const SourcePart
     }
     std::optional<DownloadWindow::Transfer> transfer;
     if (available_end > position_) {
-      transfer = downloads.start_transfer(registration_, DownloadWindow::Source::kPeer, available_end - position_, context_);
+      transfer =
+          downloads.start_transfer(registration_, DownloadWindow::Source::kPeer, available_end - position_, context_);
       if (!transfer) return std::unexpected(SourceFailure::kAbsent);
     }
     request.range = {position_, end - position_};
@@ -104,7 +105,8 @@ void PeerFetch::take_store_sample(uint64_t end) {
 
 Status PeerFetch::receive_from_store(uint64_t end) {
   while (position_ < end) {
-    const auto transfer = services_.downloads.start_transfer(registration_, DownloadWindow::Source::kStore, end - position_, context_);
+    const auto transfer =
+        services_.downloads.start_transfer(registration_, DownloadWindow::Source::kStore, end - position_, context_);
     if (!transfer) return make_error(ErrorCode::kUnavailable, "the fetch expired behind other fetches");
     TRY(get_from_store(*transfer, context_));
   }

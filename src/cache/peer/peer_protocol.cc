@@ -149,7 +149,8 @@ Result<BlockResponse> decode_block_response(const Buffer& body, const BlockReque
   trailer.available_length = decoder.read_fixed<uint32_t>();
   trailer.receive_rate = decoder.read_fixed<uint64_t>();
   const bool is_progress = length > 0 || (request.max_length == 0 && trailer.available_length > 0);
-  if (!is_at_end(decoder) || !is_progress || length > request.max_length || length + trailer.available_length > request.range.length) {
+  if (!is_at_end(decoder) || !is_progress || length > request.max_length ||
+      length + trailer.available_length > request.range.length) {
     return make_error(ErrorCode::kCorrupt, "a response of {} bytes does not fit a request for {}", body.size(),
                       std::min<uint64_t>(request.max_length, request.range.length));
   }

@@ -9,7 +9,8 @@ namespace sparsefs::cache {
 
 // POST with a LookupRequest. The body of a 200 response is a LookupResponse.
 inline constexpr std::string_view kLookupTarget = "/v3/lookup";
-// POST with a BlockRequest. The body of a 200 response is whole blocks from the start of the range, then a BlockTrailer.
+// POST with a BlockRequest. The body of a 200 response is whole blocks from the start of the range, then a
+// BlockTrailer.
 inline constexpr std::string_view kBlocksTarget = "/v3/blocks";
 // GET.
 inline constexpr std::string_view kHealthTarget = "/v3/health";

@@ -99,10 +99,11 @@ void PeerServer::handle_request(const net::HttpRequest& request, net::HttpRespon
     --running_count_;
     return respond({kStatusBusy});
   }
-  pool_.submit([this, decoded = *decoded, respond = std::move(respond), reservation = std::move(reservation)]() mutable {
-    respond(serve_blocks(decoded, *reservation));
-    --running_count_;
-  });
+  pool_.submit(
+      [this, decoded = *decoded, respond = std::move(respond), reservation = std::move(reservation)]() mutable {
+        respond(serve_blocks(decoded, *reservation));
+        --running_count_;
+      });
 }
 
 bool PeerServer::is_serving(const BlockRequest& request) {
@@ -113,8 +114,8 @@ bool PeerServer::is_serving(const BlockRequest& request) {
 }
 
 net::HttpResponse PeerServer::serve_blocks(const BlockRequest& request, Reservation& reservation) {
-  const FillTable::Availability availability =
-      cache_.get_fills().wait_for_blocks(request.chunk, request.range, request.ticket, make_deadline(request.poll_time));
+  const FillTable::Availability availability = cache_.get_fills().wait_for_blocks(
+      request.chunk, request.range, request.ticket, make_deadline(request.poll_time));
   if (availability.length == 0) return {availability.is_pending ? kStatusPending : kStatusAbsent};
   const uint64_t length = std::min<uint64_t>(availability.length, request.max_length);
   BlockTrailer trailer{{}, static_cast<uint32_t>(availability.length - length), downloads_.get_receive_rate()};

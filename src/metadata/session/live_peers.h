@@ -4,8 +4,8 @@
 
 namespace sparsefs::metadata {
 
-// Returns a unique start for the session IDs of a process. These sort by `start_time`, so etcd can list the oldest hosts
-// without loading all of them.
+// Returns a unique start for the session IDs of a process. These sort by `start_time`, so etcd can list the oldest
+// hosts without loading all of them.
 std::string generate_process_id(Timestamp start_time = get_wall_time());
 
 // Returns the distinct peer addresses of hosts with a recent heartbeat: oldest first, and at most `limit`, which is

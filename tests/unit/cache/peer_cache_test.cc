@@ -238,7 +238,8 @@ TEST_F(PeerCacheTest, ReadsFromTheStoreIfHostsCannotBeListed) {
 TEST_F(PeerCacheTest, SkipsAPeerThatSendsTheWrongChunk) {
   const format::VerifiedBlocks wrong = store::make_random_chunk(kChunkSize, 0);
   const Buffer first_block = wrong.data().slice(0, format::kBlockSize);
-  expect_faulty_peer_is_skipped(net::HttpResponse{200, {}, {first_block, encode_block_trailer({wrong.block_hashes()})}});
+  expect_faulty_peer_is_skipped(
+      net::HttpResponse{200, {}, {first_block, encode_block_trailer({wrong.block_hashes()})}});
 }
 
 TEST_F(PeerCacheTest, HostWithPutsServesNothingUntilTheyEnd) {
