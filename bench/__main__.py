@@ -9,6 +9,7 @@ import sys
 MODULES = {
     "suite": "run_suite",
     "cycle": "time_cycle",
+    "writes": "time_writes",
     "compression": "time_compression",
     "s3": "run_s3",
     "aging": "aging",
@@ -21,6 +22,8 @@ MODULES = {
     "distribution": "time_distribution",
     "read-modify-write": "time_read_modify_write",
     "model-loading": "time_model_loading",
+    "host": "time_host",
+    "monitor": "monitor_machine",
     "merge-fleet": "merge_fleet",
 }
 
