@@ -1,5 +1,7 @@
 # Trackers for the cluster, not for a file
 
+[Chains with forwarding](peer-distribution.md) later replaced the fan-out, the upload slots and the timeouts.
+
 ## Problem
 
 600 fine-tuning jobs start by reading their own clones of one base. The [trackers](peer-selection.md) were the first hosts that

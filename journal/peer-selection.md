@@ -1,5 +1,7 @@
 # Choosing a peer
 
+[Chains with forwarding](peer-distribution.md) later replaced the fan-out, the upload slots and the timeouts.
+
 ## Problem
 
 600 hosts read one cold revision at once. The store may send 1.5 copies, and the slowest host may take 2.5 times as long as
