@@ -44,7 +44,6 @@ a machine at a load of 150 to 700, so differences under 0.1 are noise. "Deltas" 
 - **A reader with one thread, among readers with 32,** took 2.75. Priority for the chunks that a host with few fetches awaits gave 2.11, and room
   in the window for them 1.98. Passing that priority upstream at once, instead of with the next poll, gave 1.93 and was removed.
 
-RESULTS
 ## The tracker list
 
 A session ID now starts with the time, so key order is age, and etcd loads 64 keys and sorts nothing. One shared key was rejected: when it is stale, 2,000

@@ -121,7 +121,8 @@ net::HttpResponse PeerServer::serve_blocks(const BlockRequest& request, Reservat
   BlockTrailer trailer{{}, static_cast<uint32_t>(availability.length - length), downloads_.get_receive_rate()};
   if (length == 0) return {200, {}, {encode_block_trailer(trailer)}};
   reservation.byte_count = length;
-  if ((response_bytes_ += length) > kMaxResponseBytes || !is_serving(request)) return {kStatusBusy};
+  response_bytes_ += length;
+  if (response_bytes_ > kMaxResponseBytes || !is_serving(request)) return {kStatusBusy};
   const std::optional<Deadline> start_time = uploads_.reserve_upload(length, make_deadline(kMaxPacingDelay));
   if (!start_time) return {kStatusBusy};
   std::this_thread::sleep_until(*start_time);

@@ -272,6 +272,7 @@ TEST_F(PeerCacheTest, ForwardsTheBlocksOfAFetchThatHasNotEnded) {
   read(2, kChunkSize / 2);  // The first host has given its copy to the second, which is now the source.
   EXPECT_EQ(get_metric("peer_source_failures"), failure_count);
   store_.stalls_gets = false;
+  whole_read.get();
 }
 
 TEST_F(PeerCacheTest, SkipsAPeerThatSendsAShortBody) {

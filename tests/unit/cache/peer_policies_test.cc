@@ -72,7 +72,8 @@ class DownloadEstimatorTest : public testing::Test {
 TEST_F(DownloadEstimatorTest, ReportsOnlyAPeerThatIsFarSlowerThanTheStore) {
   receive_from_store(kLinkRate);
   EXPECT_EQ(receive_from_peer(kLinkRate * 0.85).missed_rate, 0);
-  EXPECT_NEAR(receive_from_peer(kLinkRate / 2).missed_rate, kLinkRate, kLinkRate / 10.0);
+  const uint64_t missed_rate = receive_from_peer(kLinkRate / 2).missed_rate;
+  EXPECT_NEAR(missed_rate, kLinkRate, kLinkRate / 10.0);
 }
 
 TEST_F(DownloadEstimatorTest, StopsReportingOnceItsOwnLinkHasBecomeSlower) {
