@@ -7,6 +7,21 @@ namespace {
 
 constexpr Duration kMaxAcknowledgementAge = std::chrono::seconds(2);
 
+// Returns, by failure domain, whether several of its nodes are late. A fragment's other candidate is usually in the
+// same rack, so a fault of that rack would delay its hedge as well.
+std::vector<bool> find_late_racks(const PlacementMap& map, const NodeHealth& health) {
+  std::vector<size_t> sizes(map.members().size());
+  std::vector<size_t> late_counts(sizes.size());
+  for (const NodeIndex node : map.list_serving_nodes()) {
+    ++sizes[map.get_failure_domain(node)];
+    late_counts[map.get_failure_domain(node)] += health.get_condition(node).has_stragglers;
+  }
+  std::vector<bool> is_late(sizes.size());
+  for (size_t rack = 0; rack < sizes.size(); ++rack)
+    is_late[rack] = late_counts[rack] >= std::max<size_t>(2, sizes[rack] / 8);
+  return is_late;
+}
+
 }  // namespace
 
 void PutPlanner::begin_round(const PlacementMap& map) {
@@ -68,7 +83,14 @@ std::vector<PutPlanner::Action> PutPlanner::plan_requests() {
       });
     };
     if (has_pending_attempt([](const Attempt& attempt) { return attempt.progress.is_running(); })) continue;
-    NodeIndex node = select_node(index, is_healthy);
+    const bool is_hedge = has_pending_attempt([](const Attempt&) { return true; });
+    NodeIndex node = kNoNode;
+    if (is_hedge) {
+      const std::vector<bool> is_late = find_late_racks(*map_, health_);
+      node = select_node(
+          index, [&](NodeIndex other) { return !is_late[map_->get_failure_domain(other)] && is_healthy(other); });
+    }
+    if (node == kNoNode) node = select_node(index, is_healthy);
     if (node == kNoNode && !has_pending_attempt([&](const Attempt& attempt) { return is_usable(attempt.node); })) {
       node = select_node(index, is_usable);
       if (node == kNoNode)
@@ -76,7 +98,7 @@ std::vector<PutPlanner::Action> PutPlanner::plan_requests() {
     }
     if (node == kNoNode) continue;
     target_nodes_[index] = node;
-    actions.emplace_back(index, node, has_pending_attempt([](const Attempt&) { return true; }));
+    actions.emplace_back(index, node, is_hedge);
     attempts_.push_back({actions.back()});
   }
   return actions;
