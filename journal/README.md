@@ -72,7 +72,7 @@ models.
 - [Restarting etcd when any disk may be old](etcd-restart.md)
 - [Keeping etcd under its quota](etcd-space.md)
 - [Keeping the etcd members equal](etcd-divergence.md)
-- [A frozen etcd leader costs one election](etcd-failover.md)
+- [A frozen etcd leader costs one election](etcd-failover.md), and [bursts from 2,000 hosts](metadata-bursts.md)
 - [Metadata transactions: no conflicts, exactly once, few round trips](metadata-transactions.md)
 - [A delayed commit must lose to a later one, without its host's help](delayed-commits.md)
 - [The history of a name, its retention, and its cost](history-and-retention.md)

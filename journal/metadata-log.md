@@ -66,7 +66,7 @@ skips `confirm_record`.
 | Run 3 | 18.9, 49 | 23.2, 86 | 19.5, 50 |
 | 2,000 commits at one instant from 8 mounts, 3 runs | 1.09, 1.14, 1.08 s | 2.74, 1.44, 1.38 s, in 31, 27 and 17 appends | 1.13, 1.11, 0.99 s |
 
-The target for the p99 was 1.5 times that of 0.4.0. These runs gave 1.90, 1.16 and 1.73, so **it is not met**. A quiet machine confirmed that, in 4
+The target for the p99 was 1.5 times that of 0.4.0. These runs gave 1.90, 1.16 and 1.73, so it was not met at first. A quiet machine confirmed that, in 4
 alternating runs of 1,500 commits with the 3 nodes on one disk: the p99 rose from 12.5 ms (11.2 to 14.0) to 22.7 ms (16.6 to 24.8), which is 1.8 times,
 and the p50 from 8.7 to 13.2 ms. Amazon S3 was not measured. In an earlier run, a wait of 5.4 ms had 2.7 ms of compare-and-swap; the rest is the writer's read from etcd and the
 request to the service.
@@ -75,8 +75,22 @@ A log that only sweeps wait for costs nothing measurable, and still keeps collec
 would undo up to a second of synced commits, and an etcd that has gone back would accept commits until the writer's next check. A cycle takes
 seconds, so waiting 4 ms is the default, and there is no switch.
 
-Not tried: the host could send its record with the ID of the preceding one, which etcd can return with the put of the counter. A service
-whose last record has that ID could then append without its read from etcd.
+### Two steps fewer
+
+On a loaded machine, a repeated `fsync` had four serial steps: the upload pin (6.3 ms), the put (7.6), the commit (6.3) and the log (7.1). Half of
+the last was the writer's read from etcd.
+
+- **The host sends its records.** The counter key holds the ID of the last record, and each transaction reads it before its own write. If that is the
+  log's last record, in the same generation, the host's etcd had every confirmed update, which is all that the read would show. A bucket keeps the
+  read, which also shows whether the cluster has moved. So does a busy service, since one read serves all that wait.
+- **From the second `fsync` of an open file, the commit creates the next upload pin.** Doing that at the first would add a deletion to every delta cycle.
+
+| Quiet machine, 3 alternating runs of 800; p50 and p99 in ms | Release 0.4.0 | Now | Ratio of the p99 |
+|---|---|---|---|
+| `fsync`, which has both changes | 8.8, 14.5; 6.3, 10.6; 6.5, 11.7 | 8.1, 15.6; 6.1, 11.1; 6.3, 11.6 | 1.07, 1.05, 0.99 |
+| open, write, `fsync` and close, which has only the first | 10.3, 23.3; 7.9, 14.1; 9.2, 18.8 | 11.5, 20.0; 9.6, 14.4; 10.9, 21.1 | 0.86, 1.02, 1.12 |
+
+The target is now met with one writer. With several, a record of another host can come between, and the read is back. A larger tail in the anchor was not tried.
 
 ## What testers found
 

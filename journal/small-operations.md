@@ -146,6 +146,19 @@ The last gains little, and would delay other callers behind a lookup that waits 
 after a lookup. Two alternating rounds of three mounts each, at a load of about 50, gave 1.05 to 1.31 s for 0.2.0 and 0.47 to 0.54 s for
 ce32c6d. That was not repeated on an idle machine.
 
+## Three times as fast is out of reach
+
+`python -m bench.time_small_files` on a quiet machine, three alternating runs of 150 files of 16 KiB, in ms a file:
+
+| | Release 0.4.0 | With the [metadata log](metadata-log.md) | Of that: etcd; the put; the log |
+|---|---|---|---|
+| `cp -r` | 10.2, 10.3, 11.8 | 11.9, 12.0, 14.9 | 6.8; 2.3; 1.3 |
+| `tar -x` | 16.3, 14.5, 19.6 | 18.5, 17.4, 22.9 | 11.7; 2.3; 1.3 |
+
+The target was 3.4 ms for `cp`, and it became slower instead. The put and the log alone take 3.6 ms, and the create and the commit are two more
+Raft writes. One thread cannot overlap them while `close` means a commit and `O_EXCL` is decided in etcd. Keeping a small file's data in its commit record
+would save the put, a fifth. A lease for lookups would save less than two reads, and was not built. `tar` adds three updates of attributes, which could travel with the commit.
+
 ## Left alone
 
 Small cached reads take 30 to 50 us. Page-cache handles would make them 2 us, but one such handle serializes the file's
