@@ -28,6 +28,8 @@ kernel inode, with the same node ID, and holds the page cache. Every outer handl
 | `write` with `O_DSYNC` | Holds the inode lock, and sends only GETXATTR | WRITE, FSYNC |
 | `fsync`, `close` | FSYNC, FLUSH | Writeback, which the mount starts |
 | `msync`, `munmap` | | Writeback; FSYNC for `msync` |
+| `madvise` with `MADV_REMOVE` | | FALLOCATE |
+| `splice` and `sendfile` from a direct handle | READ into [its own page cache](bugs/sendfile-misses-mapped-store.md) | |
 | The last descriptor is closed | RELEASE | |
 | The last descriptor and mapping are gone | | RELEASE |
 
@@ -112,6 +114,10 @@ The first run of the 1,304 semantics tests found three faults of the mount. Each
 | `st_blocks` left out pages that a mapping had just read | A page read or a writeback invalidates the attributes of its own inode. The mount now does so for the outer one |
 | A reader in a retired cache generation missed an `O_DSYNC` append | Its GETATTR used to correct the size. A backing inode's reply never does, so **every change of a file's size must be given to `set_backing_size`** |
 | `POSIX_FADV_WILLNEED` fetched nothing | The advice goes to the outer inode's page cache. Such a read now fills the block cache, and is then refused |
+
+A model that had not written the design then compared 53 unusual uses with release 0.4.0, and checked every read of concurrent writers. It found a
+[stale `sendfile`](bugs/sendfile-misses-mapped-store.md), a [size ahead of the data](bugs/stat-overtakes-synchronous-append.md), a refused `MADV_REMOVE`, and an
+[`O_APPEND` that cannot be cleared](bugs/cleared-append-flag-still-appends.md). The last remains.
 
 `posix_fadvise` and `sync_file_range` do not reach the backing file, and no request reports them. Tests that used them to drop or write back pages now use `MADV_PAGEOUT` or a close.
 

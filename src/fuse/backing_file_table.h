@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include <map>
 #include <memory>
 
@@ -38,6 +40,9 @@ class BackingFileTable final : public vfs::BackingCache {
   // For the RELEASE of either mount. Returns true if the kernel has no other handle with this ID.
   bool release_handle(uint64_t handle_id) EXCLUDES(mutex_);
 
+  bool has_handles(uint64_t node_id) EXCLUDES(mutex_) { return find_initial_size(node_id).has_value(); }
+  // The size that the kernel has now.
+  Result<uint64_t> get_size(uint64_t node_id) const { return read_size(node_id, AT_STATX_DONT_SYNC); }
   // The size for a LOOKUP, or nothing if the node has no handle.
   std::optional<uint64_t> find_initial_size(uint64_t node_id) EXCLUDES(mutex_);
   // The size for a GETATTR. A reply that changes the size makes its caller truncate the page cache with no lock, so

@@ -19,9 +19,13 @@ Status reply_with_range(Server& server, fuse_req_t request, ByteRange range, vfs
   return {};
 }
 
-Status handle_read(Server& server, fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
+Status handle_read(Server& server, fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
+                   fuse_file_info* info) {
   if (info->fh == kHelperHandle) return make_error(ErrorCode::kUnsupported, "the barrier helper reads no page");
-  return reply_with_range(server, request, {static_cast<uint64_t>(offset), size}, decode_io_path(*info), info);
+  const ByteRange range{static_cast<uint64_t>(offset), size};
+  const vfs::IoPath path = decode_io_path(*info);
+  if (path == vfs::IoPath::kPageCache) server.notifier.prepare_mappable_pages(node_id, range);
+  return reply_with_range(server, request, range, path, info);
 }
 
 Status handle_outer_read(Server& server, fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
@@ -38,7 +42,7 @@ Status handle_outer_read(Server& server, fuse_req_t request, fuse_ino_t node_id,
                                                      get_caller(request, info)));
     return reply_errno(request, EOPNOTSUPP);
   }
-  server.notifier.get_backing_files()->record_outer_pages(node_id);
+  server.notifier.prepare_outer_pages(node_id, *get_handle(info).get_node(), range);
   return reply_with_range(server, request, range, vfs::IoPath::kOuterCache, info);
 }
 
@@ -77,10 +81,16 @@ Status handle_write(Server& server, fuse_req_t request, fuse_ino_t node_id, cons
   return {};
 }
 
-Status handle_fallocate(Server& server, fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length,
+// For madvise(MADV_REMOVE), the kernel sends this to the backing mount, and changes that inode alone.
+Status handle_fallocate(Server& server, fuse_req_t request, fuse_ino_t node_id, int mode, off_t offset, off_t length,
                         fuse_file_info* info) {
+  if (info->fh == kHelperHandle) return make_error(ErrorCode::kUnsupported, "the barrier helper changes no file");
   const ByteRange range{static_cast<uint64_t>(offset), static_cast<uint64_t>(length)};
   TRY(server.filesystem.get_data_path().allocate_range(get_handle(info), range, mode, get_caller(request)));
+  if (server.notifier.get_backing_files() != nullptr) {
+    server.notifier.invalidate_attributes(*get_handle(info).get_node());
+    server.notifier.invalidate_outer_pages(node_id, range);
+  }
   return reply_success(request);
 }
 
@@ -120,13 +130,13 @@ void handle_retrieval_result(fuse_req_t request, void* cookie, fuse_ino_t node_i
 void register_page_handlers(fuse_lowlevel_ops& operations) {
   operations.read = dispatch<handle_read>;
   operations.write = dispatch<handle_write>;
+  operations.fallocate = dispatch<handle_fallocate>;
   operations.retrieve_reply = handle_retrieval_result;
 }
 
 void register_data_handlers(fuse_lowlevel_ops& operations) {
   register_page_handlers(operations);
   operations.read = dispatch<handle_outer_read>;
-  operations.fallocate = dispatch<handle_fallocate>;
   operations.lseek = dispatch<handle_lseek>;
   operations.copy_file_range = dispatch<handle_copy_file_range>;
 }

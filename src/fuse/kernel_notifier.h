@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "fuse/backing_file_table.h"
+#include "fuse/page_exclusion.h"
 #include "fuse/page_retriever.h"
 #include "fuse/writeback_tracker.h"
 #include "vfs/kernel.h"
@@ -58,6 +59,19 @@ class KernelNotifier final : public vfs::KernelCache {
   void invalidate_outer_pages(vfs::KernelInodeId id, ByteRange range) {
     if (backing_files_ && backing_files_->may_have_outer_pages(id)) invalidate_range(session_, id, range);
   }
+  // One of these must precede the reply to each page read. See PageExclusion.
+  void prepare_outer_pages(vfs::KernelInodeId id, vfs::KernelInode& node, ByteRange range) {
+    backing_files_->record_outer_pages(id);
+    page_exclusion_.exclude_pages(id, PageExclusion::Cache::kOuter, range, [&](ByteRange part) {
+      invalidate_range(backing_session_, id, part);
+      node.get_tail_readers().record_page_drop();
+    });
+  }
+  void prepare_mappable_pages(vfs::KernelInodeId id, ByteRange range) {
+    if (!backing_files_ || !backing_files_->may_have_outer_pages(id)) return;
+    page_exclusion_.exclude_pages(id, PageExclusion::Cache::kBacking, range,
+                                  [&](ByteRange part) { invalidate_range(session_, id, part); });
+  }
 
   Status store_pages(vfs::KernelInodeId id, uint64_t offset, const Buffer& bytes) override {
     // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): a memory buffer has no fuse_buf_flags.
@@ -100,6 +114,7 @@ class KernelNotifier final : public vfs::KernelCache {
   fuse_session* backing_session_ = nullptr;
   std::unique_ptr<BackingFileTable> backing_files_;
   dev_t device_ = 0;
+  PageExclusion page_exclusion_;
   PageRetriever retriever_;
   prometheus::Gauge& background_count_ = get_gauge("background_requests", "Page reads and writebacks being served");
   std::atomic<bool> has_early_writeback_end_ = false;

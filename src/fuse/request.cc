@@ -12,16 +12,28 @@ namespace {
 
 // A size above the kernel's would give SIGBUS to a caller that maps it, and the previous one may be below the bytes
 // that the caller has read. So a reply with the new size waits until the kernel has it. Returns false after a timeout.
-bool wait_for_extension(const vfs::KernelInode& node, uint64_t previous_size) {
+bool wait_for_extension(const std::function<bool()>& is_extending) {
   constexpr Duration kTimeout{10000};
   constexpr std::chrono::microseconds kMaxPollInterval{1000};
   const CallContext context{make_deadline(kTimeout), Priority::kDemandRead, KillWatchdog::Watch::get_stop_token()};
-  for (std::chrono::microseconds interval{10}; node.get_size_before_extension() == previous_size;
-       interval = std::min(2 * interval, kMaxPollInterval)) {
+  for (std::chrono::microseconds interval{10}; is_extending(); interval = std::min(2 * interval, kMaxPollInterval)) {
     if (context.is_expired()) return false;
     std::this_thread::sleep_for(interval);
   }
   return true;
+}
+
+// A passthrough write raises the backing inode's size only after the reply to its request, and nothing reports that.
+void wait_for_backing_size(Server& server, fuse_req_t request, vfs::KernelInodeId id, uint64_t size) {
+  BackingFileTable* const backing_files = server.notifier.get_backing_files();
+  if (backing_files == nullptr || !backing_files->has_handles(id)) return;
+  vfs::InodeTable& inodes = server.filesystem.get_inodes();
+  const vfs::KernelInodePointer node = inodes.get_node(id);
+  if (!has_passthrough_writer(server, *node) || server.barrier.is_helper_thread(fuse_req_ctx(request)->pid)) return;
+  wait_for_extension([&] {
+    const auto file = inodes.get_file(*node);  // It may have been truncated meanwhile.
+    return file && backing_files->get_size(id).value_or(size) < std::min(size, file->get_state().size);
+  });
 }
 
 }  // namespace
@@ -46,11 +58,13 @@ fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& d
     const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_node(description.id);
     // The extension may wait for a page read, and that for the helper.
     if (previous_size && std::cmp_greater(attributes.st_size, *previous_size) &&
-        (server.barrier.is_helper_thread(fuse_req_ctx(request)->pid) || !wait_for_extension(*node, *previous_size))) {
+        (server.barrier.is_helper_thread(fuse_req_ctx(request)->pid) ||
+         !wait_for_extension([&] { return node->get_size_before_extension() == previous_size; }))) {
       attributes.st_size = static_cast<off_t>(*previous_size);
     }
     server.notifier.invalidate_attributes(*node);  // The kernel ignores attributes whose request predates this.
   }
+  if (S_ISREG(attributes.st_mode)) wait_for_backing_size(server, request, description.id, attributes.st_size);
   if (description.may_change_size && server.notifier.get_backing_files() == nullptr) {
     vfs::InodeTable& inodes = server.filesystem.get_inodes();
     inodes.add_truncating_thread(*inodes.get_node(description.id), fuse_req_ctx(request)->pid);

@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import itertools
+import mmap
 import os
 import signal
 import time
@@ -13,10 +14,13 @@ import pytest
 from harness.cluster import wait_until
 from harness.processes import list_child_pids
 from support.file_model import (
+    HAS_BACKING_MOUNT,
+    KIB,
     MIB,
     BackgroundCall,
     Mapping,
     expect_errno,
+    generate_bytes,
     repeat_in_background,
     requires_backing_mount,
     requires_shared_mappings,
@@ -78,6 +82,72 @@ def test_msync_commits_only_whole_writes(testbed, competitor):
             assert head[0] == marker
             for offset in range(BLOCK_SIZE, size, BLOCK_SIZE):
                 assert head.count(head[offset], offset, offset + BLOCK_SIZE) == BLOCK_SIZE
+
+
+def read_with_sendfile(descriptor, offset, length):
+    reader, writer = os.pipe()
+    try:
+        return os.read(reader, os.sendfile(writer, descriptor, offset, length))
+    finally:
+        os.close(reader)
+        os.close(writer)
+
+
+@requires_shared_mappings
+def test_sendfile_from_a_writable_descriptor_has_every_earlier_store(testbed):
+    """The threads share pages, so their page reads of the two inodes overlap."""
+    slot_size = 3 * KIB
+    file, _ = testbed.open_base_file(size=64 * KIB)
+
+    def store_and_send(offset):
+        for _ in range(200):
+            mapping.store_random(file.expected, offset, slot_size)
+            assert read_with_sendfile(file.descriptor, offset, slot_size) == file.expected[offset : offset + slot_size]
+
+    with Mapping(file.descriptor, 64 * KIB) as mapping:
+        store_and_send(0)
+        for call in [BackgroundCall(store_and_send, index * slot_size) for index in range(4)]:
+            call.result()
+        mapping.msync()
+    testbed.assert_head(file.expected)
+
+
+@requires_shared_mappings
+def test_madvise_remove_punches_a_hole(testbed):
+    file, _ = testbed.open_base_file(size=4 * MIB)
+    modification_time = os.fstat(file.descriptor).st_mtime_ns
+    read_with_sendfile(file.descriptor, MIB, 100)
+    with mmap.mmap(file.descriptor, 0) as mapping:
+        mapping.madvise(mmap.MADV_REMOVE, MIB, 2 * MIB)
+        file.expected[MIB : 3 * MIB] = bytes(2 * MIB)
+        assert read_with_sendfile(file.descriptor, MIB, 100) == bytes(100)
+        assert os.fstat(file.descriptor).st_mtime_ns > modification_time
+        assert mapping[:] == file.expected
+    file.close()
+    testbed.assert_head(file.expected)
+
+
+def test_read_reaches_the_size_that_stat_gave_beside_synchronous_appends(testbed):
+    writer = testbed.open_file(testbed.local / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DSYNC)
+    reader = testbed.open_file(writer.path, os.O_RDONLY)
+
+    def read_last_byte():
+        size = os.fstat(reader.descriptor).st_size
+        assert len(os.pread(reader.descriptor, 1, size - 1)) == 1
+
+    os.write(writer.descriptor, b"first")
+    with repeat_in_background(read_last_byte, read_last_byte):
+        for _ in range(150):
+            os.write(writer.descriptor, generate_bytes(100))
+
+
+@pytest.mark.xfail(HAS_BACKING_MOUNT, strict=True, reason="journal/bugs/cleared-append-flag-still-appends.md")
+def test_synchronous_descriptor_stops_appending_when_its_flag_is_cleared(testbed):
+    (testbed.local / "model").write_bytes(b"0123")
+    file = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
+    fcntl.fcntl(file.descriptor, fcntl.F_SETFL, 0)
+    os.pwrite(file.descriptor, b"ab", 0)
+    testbed.assert_head(b"ab23")
 
 
 @contextmanager
