@@ -44,6 +44,7 @@ models.
 - [Reusing a chunk that is rewritten unchanged](chunk-reuse.md)
 - [Compressing weights](compression.md)
 - [What limits the parallel cycle](cycle-cpu.md)
+- [One host's writes against the roofline](write-roofline.md)
 - [Writes that the kernel serializes](serialized-writes.md)
 - [The first cycle of a mount](first-cycle.md)
 - [The memory of blocked writes](blocked-writes.md)
