@@ -126,4 +126,4 @@ keeps its scan. `TailReaderTable` stays for that mode, and for files with an `O_
 |---|---|---|
 | 0.95 (0.78-1.04) | 1.28 (1.02-1.65) | 0.44 (0.39-1.11) |
 
-On idle cores that poll had made a small write 2.5 times as fast. Here it seems to cost time, presumably because each `sched_yield` gives the core away. Nothing was timed on an idle machine.
+On idle cores that poll had made a small write 2.5 times as fast. Here it seems to cost time, presumably because each `sched_yield` gives the core away. [Timings on an idle machine](write-roofline.md) came later.
