@@ -63,7 +63,7 @@ class NetworkCluster:
             config_path = self.get_config_path("mount-0")
             if config_path.with_name("format-request").exists():  # Before release 0.5.0, a mount does this.
                 self.run("format", "--config", config_path, "--if-requested")
-            wait_until(lambda: all(self.get_mountpoint(name).is_mount() for name in self.list_names("mount")), "mounts")
+            wait_until(lambda: all(map(self.is_mounted, self.list_names("mount"))), "mounts")
             self.wait_until_healthy()
             cleanups.pop_all()
         return self
@@ -82,6 +82,11 @@ class NetworkCluster:
 
     def get_mountpoint(self, name: str) -> Path:
         return self.directory / "mnt" / name
+
+    def is_mounted(self, name: str) -> bool:
+        if self.processes[name].poll() is not None:
+            raise RuntimeError(f"{name} has exited: {self.get_log_path(name).read_text()}")
+        return self.get_mountpoint(name).is_mount()
 
     def get_config_path(self, name: str) -> Path:
         return self.directory / "deploy/hosts" / self.addresses[name] / f"{name.partition('-')[0]}-0.toml"
@@ -157,7 +162,8 @@ class NetworkCluster:
         path.write_text("\n".join(["[deploy]", *lines, "[mount]", 'mountpoint = "/unused"', ""]))
         self.run("deploy", "--config", path, "--output", self.directory / "deploy", *format_overrides(self.config))
 
-    def start_node(self, name: str) -> None:
+    def start_node(self, name: str, config: Config | None = None) -> None:
+        """`config` applies to this start alone."""
         role = name.partition("-")[0]
         paths = {f"{section}.data_directory": self.directory / name for section in [ROLE_SECTIONS[role]] if section}
         if role == "mount":
@@ -165,9 +171,10 @@ class NetworkCluster:
         for path in paths.values():
             with contextlib.suppress(FileExistsError):
                 path.mkdir(parents=True)
+        overrides = format_overrides({**paths, **(config or {})})
         with self.get_log_path(name).open("a") as log, self.enter_namespace(name):
             self.processes[name] = subprocess.Popen(
-                [self.binary, role, "--config", self.get_config_path(name), *format_overrides(paths)],
+                [self.binary, role, "--config", self.get_config_path(name), *overrides],
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
