@@ -95,3 +95,4 @@ The cycle has 2.4 times the old rate with random data and 2.5 times with bf16. W
 
 On a machine with a load average of 130 to 200, the 200,000 tiny writes took 10.6 s (8.8-15.9) in release 0.4.0, 6.1 s (5.8-10.4) with two mounts and 12.3 s (10.0-12.7) with one.
 So the poll after a small write gains nothing where no core is idle.
+`torch.save` of 0.5 GiB took 0.85 s (0.70-1.32) there in the old release and 1.07 s (0.56-1.34) now, in five alternating runs, which shows no difference beyond the noise.
