@@ -479,7 +479,7 @@ class Committer {
     // Another write often follows the second fsync of a file at once, as in a database, and then saves a round trip.
     std::function<void(etcd::Sequence)> keep_spare_pin;
     if (request_.kind == CommitKind::kSync && !base_.last_commit_id.empty() && request_.upload_pins.size() == 1 &&
-        !waiter_) {
+        !waiter_ && !request_.extension) {
       keep_spare_pin =
           environment_.pin_writer.prepare_spare_upload_pin(base_.handle->get_registration(), transaction.on_success);
     }
