@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from sparsefs._protocol import StrPath, UnknownOutcomeError, open_handle, send_query
+from sparsefs._protocol import StrPath, UnknownOutcomeError, open_handle, read_mount_id, send_query
 
 # That many names of any length fit into one query.
 _NAMES_PER_QUERY = 40
@@ -19,15 +19,10 @@ def _encode_name(path: Path) -> str:
     return base64.b64encode(os.fsencode(path.name)).decode()
 
 
-def _read_mount_id(path: Path) -> str:
-    with open_handle(path, os.O_PATH) as descriptor, open(f"/proc/self/fdinfo/{descriptor}") as lines:
-        return next(line for line in lines if line.startswith("mnt_id:"))
-
-
 def resolve_path(path: StrPath) -> Path:
     """Follows symlinks. Refuses a mount point, because the mount would change what that covers."""
     resolved = Path(os.path.realpath(os.fsdecode(path)))
-    if resolved.exists() and _read_mount_id(resolved) != _read_mount_id(resolved.parent):
+    if resolved.exists() and read_mount_id(resolved) != read_mount_id(resolved.parent):
         raise OSError(errno.EINVAL, "Is a mount point, and an edit needs its parent", str(resolved))
     return resolved
 

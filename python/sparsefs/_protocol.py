@@ -55,6 +55,11 @@ def open_handle(path: StrPath, flags: int = 0) -> Iterator[int]:
             os.close(descriptor)
 
 
+def read_mount_id(path: StrPath) -> str:
+    with open_handle(path, os.O_PATH) as descriptor, open(f"/proc/self/fdinfo/{descriptor}") as lines:
+        return next(line for line in lines if line.startswith("mnt_id:"))
+
+
 def _call_ioctl(descriptor: int, command: int, message: _Message, path: str) -> None:
     if _libc.ioctl(descriptor, ctypes.c_ulong(command), ctypes.byref(message)) == 0:
         return
@@ -89,8 +94,10 @@ def send_query(descriptor: int, request: dict[str, Any], path: StrPath) -> Any:
         reply = _exchange_messages(descriptor, {**request, "write_token": token}, name)
     if "result" in reply:
         return reply["result"]
-    if request["command"] == "edit" and "code" not in reply:
-        raise OSError(errno.EOPNOTSUPP, f"An edit needs a mount of sparsefs 0.5.0 or later ({reply['error']})", name)
+    if request["command"] in ("edit", "watch") and "code" not in reply:
+        operation = "An edit" if request["command"] == "edit" else "A watch"
+        message = f"{operation} needs a mount of sparsefs 0.5.0 or later ({reply['error']})"
+        raise OSError(errno.EOPNOTSUPP, message, name)
     if reply.get("code") == "conflict":
         raise ConflictError(errno.ESTALE, reply["error"], name)
     raise OSError(_ERROR_NUMBERS.get(reply.get("code"), errno.EIO), reply["error"], name)

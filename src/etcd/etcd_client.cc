@@ -11,6 +11,7 @@
 #include "etcd/member_transport.h"
 #include "etcd/record_checksum.h"
 #include "etcd/transaction_codec.h"
+#include "etcd/watch_call.h"
 #include "net/retry.h"
 
 namespace sparsefs::etcd {
@@ -289,6 +290,31 @@ Status EtcdClient::check_sequence(Sequence sequence, const CallContext& context)
 Status EtcdClient::check_no_rollback(Sequence sequence, const CallContext& context) {
   return rollback_check_ && get_format_version() >= kMinLogFormatVersion ? rollback_check_(sequence, context)
                                                                          : Status();
+}
+
+// Any later record will do, so the readers of a commit write nothing.
+Status EtcdClient::confirm_sequence(Sequence sequence, const CallContext& context) {
+  if (!state_->confirmer || get_format_version() < kMinLogFormatVersion) return {};
+  Get get = make_prefix_get(kLogRecordPrefix);
+  get.limit = 1;
+  get.min_mod_revision = sequence;
+  const TransactionResult result = TRY(execute({.on_success = {get}}, context));
+  for (const KeyValue& record : result.results.at(0)) {
+    const Status status =
+        state_->confirmer({record.mod_revision, record.key.substr(std::strlen(kLogRecordPrefix))}, context);
+    if (!has_error_code(status, ErrorCode::kConflict)) return status.transform_error(make_unconfirmed_error);
+  }
+  return KeyValueStore::confirm_sequence(sequence, context);
+}
+
+// Each call goes to another member than the last, and the hosts begin at different ones.
+Error EtcdClient::watch_keys(const WatchRequest& request, const CallContext& context) {
+  static std::atomic<size_t> next_index = net::get_jitter_generator()();
+  if (const Status status = state_->check_availability(); !status) return status.error();
+  const std::shared_ptr<MemberTransport> transport = state_->get_transport();
+  const std::vector<std::string>& endpoints = transport->get_endpoints();
+  const auto get_offset = [this] { return get_sequence_offset(); };
+  return run_watch_call(state_->http, endpoints.at(next_index++ % endpoints.size()), request, get_offset, context);
 }
 
 uint64_t EtcdClient::get_format_version() { return state_->get_generation().generation.min_format_version; }

@@ -33,6 +33,8 @@ class EtcdClient final : public KeyValueStore {
   Result<TransactionResult> execute(const Transaction& transaction, const CallContext& context) override;
   Status check_sequence(Sequence sequence, const CallContext& context) override;
   Status check_no_rollback(Sequence sequence, const CallContext& context) override;
+  Status confirm_sequence(Sequence sequence, const CallContext& context) override;
+  Error watch_keys(const WatchRequest& request, const CallContext& context) override;
   uint64_t get_format_version() override;
 
   // While `availability` is an error, nothing is sent: a call waits as if etcd were down, and then fails with

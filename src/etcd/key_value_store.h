@@ -6,7 +6,7 @@
 
 #include "base/call_context.h"
 #include "base/result.h"
-#include "etcd/transaction.h"
+#include "etcd/watch.h"
 
 namespace sparsefs::etcd {
 
@@ -42,6 +42,17 @@ class KeyValueStore {
 
   // Asks the chunk store in place of etcd. Fails with kFenced if a rollback has followed `sequence`.
   virtual Status check_no_rollback(Sequence /*sequence*/, const CallContext& /*context*/) { return {}; }
+
+  // Returns once the metadata log has every update up to `sequence`, which a reply of this store has reached.
+  virtual Status confirm_sequence(Sequence /*sequence*/, const CallContext& context) {
+    return execute({.confirmed_branch = Branch::kBoth}, context).transform([](const TransactionResult&) {});
+  }
+
+  // Delivers the changes of a range until an error. After kConflict, some may be gone; after any other, the watch can
+  // be repeated from the last change.
+  virtual Error watch_keys(const WatchRequest& /*request*/, const CallContext& /*context*/) {
+    return {ErrorCode::kUnsupported, "this store has no watches"};
+  }
 
   // The cluster's format version as of the last transaction, or 1 before the first. Makes no request, so it may lag
   // behind a rise of the version. Check it before writing a structure that an older version lacks.

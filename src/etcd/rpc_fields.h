@@ -8,6 +8,7 @@ namespace sparsefs::etcd::rpc {
 
 inline constexpr const char* kTransactionMethod = "/etcdserverpb.KV/Txn";
 inline constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
+inline constexpr const char* kWatchMethod = "/etcdserverpb.Watch/Watch";
 
 // Field 1 of every response.
 inline constexpr uint64_t kResponseHeader = 1;
@@ -48,6 +49,20 @@ inline constexpr uint64_t kKeyValues = 2, kCount = 4;
 namespace put_request {
 inline constexpr uint64_t kKey = 1, kValue = 2;
 }
+namespace watch_request {
+inline constexpr uint64_t kCreate = 1, kProgress = 3;
+}
+namespace watch_create_request {
+inline constexpr uint64_t kKey = 1, kRangeEnd = 2, kStartRevision = 3;
+}
+namespace watch_response {
+inline constexpr uint64_t kCanceled = 4, kCompactRevision = 5, kCancelReason = 6, kEvents = 11;
+}
+namespace event {
+inline constexpr uint64_t kType = 1, kKeyValue = 2;
+// A value of kType.
+inline constexpr uint64_t kDelete = 1;
+}  // namespace event
 namespace key_value {
 inline constexpr uint64_t kKey = 1, kCreateRevision = 2, kModRevision = 3, kVersion = 4, kValue = 5;
 }

@@ -40,10 +40,16 @@ Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nloh
   return query_open_file(file, path, request);
 }
 
+Result<nlohmann::json> exchange_query(const File& file, const std::filesystem::path& path,
+                                      const nlohmann::json& request) {
+  auto reply = nlohmann::json::parse(TRY(exchange_messages(file, path, request)), nullptr, false);
+  if (reply.is_object()) return reply;
+  return make_error(ErrorCode::kIo, "{}: the mount's reply is not a JSON object", path.string());
+}
+
 Result<nlohmann::json> query_open_file(const File& file, const std::filesystem::path& path,
                                        const nlohmann::json& request) {
-  std::string text = TRY(exchange_messages(file, path, request));
-  auto reply = nlohmann::json::parse(text, nullptr, false);
+  nlohmann::json reply = TRY(exchange_query(file, path, request));
   for (int attempt = 0; attempt < kMaxTokenCount && reply.contains("needs_write_token"); ++attempt) {
     nlohmann::json change = request;
     const std::string token = generate_random_id();
@@ -51,11 +57,10 @@ Result<nlohmann::json> query_open_file(const File& file, const std::filesystem::
     if (fsetxattr(file.descriptor(), kWriteTokenAttributeName, token.data(), token.size(), 0) != 0) {
       return make_system_error("cannot change " + path.string());
     }
-    text = TRY(exchange_messages(file, path, change));
-    reply = nlohmann::json::parse(text, nullptr, false);
+    reply = TRY(exchange_query(file, path, change));
   }
   if (reply.contains("result")) return std::move(reply["result"]);
-  return make_error(ErrorCode::kIo, "{}: {}", path.string(), reply.is_object() ? reply.value("error", "") : text);
+  return make_error(ErrorCode::kIo, "{}: {}", path.string(), reply.value("error", ""));
 }
 
 }  // namespace sparsefs::fuse

@@ -30,10 +30,15 @@ namespace sparsefs::fuse {
 //                         see vfs/control/snapshot_queries.h
 //   {"command": "edit", ...}
 //                         see vfs/control/edit_queries.h
+//   {"command": "watch", ...}
+//                         see vfs/control/watch_queries.h
 Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request,
                                    int access_mode = O_RDONLY);
 // The same for the open file `path`.
 Result<nlohmann::json> query_open_file(const File& file, const std::filesystem::path& path,
                                        const nlohmann::json& request);
+// Returns the whole reply, with its "result" or its "error" and "code". Sends no write token.
+Result<nlohmann::json> exchange_query(const File& file, const std::filesystem::path& path,
+                                      const nlohmann::json& request);
 
 }  // namespace sparsefs::fuse

@@ -14,6 +14,10 @@ Status handle_ioctl(Server& server, fuse_req_t request, fuse_ino_t, unsigned com
   std::memcpy(&message, input, sizeof message);
   auto& handle = get_handle<vfs::Handle>(info);
   if (command == kQueryIoctl) {
+    if (handle.get_watch() != nullptr) {
+      const auto wait = std::bind_front(&vfs::WatchQueries::wait_for_event, std::ref(handle));
+      TRY(server.gate.run_suspendable_wait(wait, get_caller(request).stop_token));
+    }
     const std::string_view query(message.text, std::min(message.length, sizeof message.text));
     handle.set_control_reply(server.filesystem.get_control_queries().answer_query(handle, query, get_caller(request)));
   } else {

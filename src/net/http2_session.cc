@@ -21,6 +21,9 @@ struct Exchange {
   bool is_complete = false;
   bool is_closed = false;
   std::optional<Error> error;
+  const HttpStream* stream = nullptr;
+  Deadline keepalive_time = Deadline::max();
+  bool has_unanswered_keepalive = false;
 };
 
 // nghttp2 copies the field, and does not modify it.
@@ -44,6 +47,7 @@ nghttp2_ssize read_request_body(nghttp2_session*, int32_t, uint8_t* output, size
   Exchange& exchange = *static_cast<Exchange*>(user_data);
   const size_t size = exchange.request_body.copy(reinterpret_cast<char*>(output), capacity, exchange.sent_size);
   exchange.sent_size += size;
+  if (exchange.stream != nullptr) return size == 0 ? nghttp2_ssize{NGHTTP2_ERR_DEFERRED} : static_cast<nghttp2_ssize>(size);
   if (exchange.sent_size == exchange.request_body.size()) *flags |= NGHTTP2_DATA_FLAG_EOF;
   return static_cast<nghttp2_ssize>(size);
 }
@@ -67,6 +71,13 @@ int handle_field(nghttp2_session*, const nghttp2_frame* frame, const uint8_t* na
 int handle_data(nghttp2_session*, uint8_t, int32_t stream_id, const uint8_t* data, size_t size, void* user_data) {
   Exchange& exchange = *static_cast<Exchange*>(user_data);
   if (stream_id != exchange.stream_id) return 0;
+  if (exchange.stream != nullptr) {
+    exchange.keepalive_time = make_deadline(exchange.stream->keepalive_interval);
+    exchange.has_unanswered_keepalive = false;
+    const Status status = exchange.stream->receive_data({data, size});
+    if (!status) exchange.error = status.error();
+    return status ? 0 : NGHTTP2_ERR_CALLBACK_FAILURE;
+  }
   if (exchange.response_body.size() + size > kMaxHttp2BodySize) {
     return fail_with_size_error(exchange, "body", kMaxHttp2BodySize);
   }
@@ -124,6 +135,17 @@ struct Http2Session::State {
     return true;
   }
 
+  Status send_keepalive() {
+    if (std::exchange(exchange.has_unanswered_keepalive, true)) {
+      return make_error(ErrorCode::kUnavailable, "the peer has not answered a keepalive message");
+    }
+    exchange.keepalive_time = make_deadline(2 * exchange.stream->keepalive_interval);
+    exchange.request_body.erase(0, std::exchange(exchange.sent_size, 0));
+    exchange.request_body += exchange.stream->keepalive_message;
+    nghttp2_session_resume_data(session, exchange.stream_id);  // Fails if the earlier data is still being sent.
+    return {};
+  }
+
   nghttp2_session* session = nullptr;
   Exchange exchange;  // The callbacks of `session` update it.
   ByteSpan unsent;    // Owned by `session`.
@@ -147,9 +169,10 @@ Http2Session::Http2Session() : state_(std::make_unique<State>()) {
 
 Http2Session::~Http2Session() = default;
 
-void Http2Session::start_request(const HttpRequest& request, std::string_view address) {
+void Http2Session::start_request(const HttpRequest& request, std::string_view address, const HttpStream* stream) {
   Exchange& exchange = state_->exchange;
-  exchange = {};
+  exchange = {.stream = stream};
+  if (stream != nullptr) exchange.keepalive_time = make_deadline(stream->keepalive_interval);
   for (const Buffer& part : request.body) exchange.request_body += as_string_view(part.span());
   std::vector fields{make_field(":method", request.method), make_field(":scheme", "https"),
                      make_field(":authority", address), make_field(":path", request.target)};
@@ -159,17 +182,22 @@ void Http2Session::start_request(const HttpRequest& request, std::string_view ad
   if (const Status status = check_library_result(exchange.stream_id); !status) exchange.error = status.error();
 }
 
+Deadline Http2Session::get_keepalive_time() const { return state_->exchange.keepalive_time; }
+
 Result<IoState> Http2Session::advance(Stream& stream) {
   const Exchange& exchange = state_->exchange;
   while (!exchange.is_complete) {
     const Result<IoState> send_state = state_->send_frames(stream);
     if (exchange.error) return std::unexpected(*exchange.error);
-    if (send_state && *send_state == IoState::kNeedsWrite) return IoState::kNeedsWrite;
+    const bool needs_keepalive = SteadyClock::now() >= exchange.keepalive_time;
+    if (send_state && *send_state == IoState::kNeedsWrite && !needs_keepalive) return IoState::kNeedsWrite;
     if (nghttp2_session_want_read(state_->session) == 0) {
       return make_error(ErrorCode::kUnavailable, "the peer violated the HTTP/2 protocol");
     }
     // The peer may have sent a response or a TLS alert before it closed, and that explains a failed send better.
-    if (!TRY(state_->receive_frames(stream))) return send_state ? IoState::kNeedsRead : send_state;
+    if (TRY(state_->receive_frames(stream))) continue;
+    if (!send_state || !needs_keepalive) return send_state ? IoState::kNeedsRead : send_state;
+    TRY(state_->send_keepalive());
   }
   return IoState::kDone;
 }

@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "net/http_message.h"
+#include "net/http_stream.h"
 #include "net/stream.h"
 
 namespace sparsefs::net {
@@ -18,7 +19,10 @@ class Http2Session {
   Http2Session();
   ~Http2Session();
 
-  void start_request(const HttpRequest& request, std::string_view address);
+  // `stream` may be null, and must outlive the request.
+  void start_request(const HttpRequest& request, std::string_view address, const HttpStream* stream = nullptr);
+  // For a request with an HttpStream: the time from which advance() must be called even if the socket is not ready.
+  Deadline get_keepalive_time() const;
   // Sends the request and receives its response. A body over kMaxHttp2BodySize is kTooLarge.
   Result<IoState> advance(Stream& stream);
   // Call it after advance() has returned kDone. The trailers are among the headers.

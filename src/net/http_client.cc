@@ -53,13 +53,14 @@ struct ClientResources {
 class Call : public std::enable_shared_from_this<Call> {
  public:
   Call(ClientResources& resources, ClientWorker& worker, std::string address, CallContext context,
-       ResponseCallback callback, std::shared_ptr<UploadTrace> upload)
+       ResponseCallback callback, std::shared_ptr<UploadTrace> upload, std::optional<HttpStream> http_stream)
       : resources_(resources),
         worker_(worker),
         address_(std::move(address)),
         context_(std::move(context)),
         callback_(std::move(callback)),
-        upload_(std::move(upload)) {
+        upload_(std::move(upload)),
+        http_stream_(std::move(http_stream)) {
     ++worker_.call_count;
   }
 
@@ -147,7 +148,7 @@ class Call : public std::enable_shared_from_this<Call> {
     phase_ = Phase::kSendRequest;
     if (http2_request_ && stream_->is_http2()) {
       if (!http2_) http2_ = std::make_unique<Http2Session>();
-      http2_->start_request(*http2_request_, address_);
+      http2_->start_request(*http2_request_, address_, http_stream_ ? &*http_stream_ : nullptr);
       phase_ = Phase::kExchangeHttp2;
     }
     if (upload_ && !is_reused_) upload_->connect_duration = SteadyClock::now() - upload_->send_time.load();
@@ -236,8 +237,7 @@ class Call : public std::enable_shared_from_this<Call> {
       const Result<IoState> state = advance_phase();
       if (!state) return handle_transport_error(state.error());
       if (*state != IoState::kDone) {
-        return waiter_->wait_for_socket(stream_->get_socket().descriptor(), *state, context_.deadline,
-                                        [this](bool is_ready) { is_ready ? advance() : fail_with_timeout(); });
+        return wait_for_stream(*state);
       }
       if (!finish_phase()) return;
     }
@@ -248,6 +248,20 @@ class Call : public std::enable_shared_from_this<Call> {
     HttpResponse response{header.status, std::move(header.fields), {reader_->finish_message()}};
     finish_with_response(std::move(response),
                          header.is_keep_alive && header.status >= 200 && !has_send_failed_ && !reader_->has_input());
+  }
+
+  // A stream may have no deadline, so its peer has the time of a keepalive for each step of the handshake too.
+  void wait_for_stream(IoState state) {
+    const bool sends_keepalives = http_stream_ && http2_;
+    Deadline deadline = context_.deadline;
+    if (sends_keepalives) {
+      deadline = std::min(deadline, http2_->get_keepalive_time());
+    } else if (http_stream_) {
+      deadline = context_.with_timeout(3 * http_stream_->keepalive_interval).deadline;
+    }
+    waiter_->wait_for_socket(stream_->get_socket().descriptor(), state, deadline, [=, this](bool is_ready) {
+      is_ready || sends_keepalives ? advance() : fail_with_timeout();
+    });
   }
 
   void finish_with_response(HttpResponse response, bool is_keep_alive) {
@@ -308,6 +322,7 @@ class Call : public std::enable_shared_from_this<Call> {
   const CallContext context_;
   ResponseCallback callback_;                  // Null once the call has finished.
   const std::shared_ptr<UploadTrace> upload_;  // May be null.
+  const std::optional<HttpStream> http_stream_;
   std::optional<SendWindow::SenderId> sender_;
   uint64_t granted_bytes_ = 0;
   HostPort host_port_;
@@ -401,17 +416,17 @@ HttpClient::~HttpClient() {
   }
 }
 
-Result<HttpResponse> HttpClient::send(const std::string& address, HttpRequest request, const CallContext& context) {
+Result<HttpResponse> HttpClient::send(const std::string& address, HttpRequest request, const CallContext& context, std::optional<HttpStream> stream) {
   std::promise<Result<HttpResponse>> promise;
   auto future = promise.get_future();
   send_async(address, std::move(request), context, [promise = std::move(promise)](Result<HttpResponse> result) mutable {
     promise.set_value(std::move(result));
-  });
+  }, nullptr, nullptr, std::move(stream));
   return future.get();
 }
 
 void HttpClient::send_async(const std::string& address, HttpRequest request, const CallContext& context,
-                            ResponseCallback callback, CallerLoop* caller_loop, std::shared_ptr<UploadTrace> upload) {
+                            ResponseCallback callback, CallerLoop* caller_loop, std::shared_ptr<UploadTrace> upload, std::optional<HttpStream> stream) {
   std::call_once(state_->pool_sweep_flag, [this] {
     ClientWorker& worker = state_->workers.front();
     worker.loop->post([&worker, &resources = state_->resources] {
@@ -423,7 +438,7 @@ void HttpClient::send_async(const std::string& address, HttpRequest request, con
   ClientWorker& worker =
       caller_loop != nullptr ? *caller_loop->worker_ : *std::ranges::min_element(state_->workers, {}, get_call_count);
   const auto call =
-      std::make_shared<Call>(state_->resources, worker, address, context, std::move(callback), std::move(upload));
+      std::make_shared<Call>(state_->resources, worker, address, context, std::move(callback), std::move(upload), std::move(stream));
   if (!worker.loop->post([call, request = std::move(request)]() mutable { call->start(std::move(request)); })) {
     call->cancel_unstarted();
   }

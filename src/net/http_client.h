@@ -5,6 +5,7 @@
 
 #include "base/call_context.h"
 #include "net/http_message.h"
+#include "net/http_stream.h"
 #include "net/tls.h"
 #include "net/upload_trace.h"
 
@@ -46,13 +47,14 @@ class HttpClient {
   // Cancels the calls in flight and waits for their callbacks.
   ~HttpClient();
 
-  Result<HttpResponse> send(const std::string& address, HttpRequest request, const CallContext& context);
+  Result<HttpResponse> send(const std::string& address, HttpRequest request, const CallContext& context,
+                            std::optional<HttpStream> stream = std::nullopt);
 
   // Calls `callback` exactly once, on an I/O thread or in `caller_loop`, which it must not block. A request with
   // an `upload` trace shares one SendWindow with the others.
   void send_async(const std::string& address, HttpRequest request, const CallContext& context,
                   std::move_only_function<void(Result<HttpResponse>)> callback, CallerLoop* caller_loop = nullptr,
-                  std::shared_ptr<UploadTrace> upload = nullptr);
+                  std::shared_ptr<UploadTrace> upload = nullptr, std::optional<HttpStream> stream = std::nullopt);
   // Returns null if 512 are in use or the process has no free descriptor; send_async() then uses an I/O thread.
   std::unique_ptr<CallerLoop> try_acquire_caller_loop();
 

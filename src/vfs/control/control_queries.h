@@ -4,6 +4,7 @@
 
 #include "vfs/control/edit_queries.h"
 #include "vfs/control/snapshot_queries.h"
+#include "vfs/control/watch_queries.h"
 #include "vfs/control/write_token_table.h"
 #include "vfs/flush/file_committer.h"
 
@@ -48,6 +49,7 @@ class ControlQueries {
   FileCommitter& committer_;
   SnapshotQueries snapshot_queries_;
   EditQueries edit_queries_;
+  WatchQueries watch_queries_{environment_, inodes_};
   WriteTokenTable write_tokens_;
 };
 

@@ -29,6 +29,16 @@ std::string Handle::read_control_reply(ByteRange range) {
   return {};
 }
 
+Watch* Handle::get_watch() {
+  MutexLock lock(control_mutex_);
+  return watch_.get();
+}
+
+void Handle::set_watch_once(std::shared_ptr<Watch> watch) {
+  MutexLock lock(control_mutex_);
+  if (!watch_) watch_ = std::move(watch);
+}
+
 FileHandle::FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFile> file, const Caller& opener,
                        int open_flags, HandleMode mode, CacheGeneration generation, const OpenerFacts& opener_facts)
     : Handle(std::move(node)),

@@ -11,6 +11,7 @@ namespace sparsefs::vfs {
 class FlushController;
 struct ObjectTables;
 struct SavedFileHandle;
+struct Watch;
 
 // The kernel's __FMODE_EXEC, which it adds to the flags of an open by execve(2).
 inline constexpr int kExecOpenFlag = 0x20;
@@ -27,6 +28,9 @@ class Handle {
   // the unread replies of other handles fill a limit, a large one is replaced by an error.
   void set_control_reply(std::string reply) EXCLUDES(control_mutex_);
   std::string read_control_reply(ByteRange range) EXCLUDES(control_mutex_);
+  // The state of WatchQueries, or null. A handover does not carry it: the client's next query rebuilds it.
+  Watch* get_watch() EXCLUDES(control_mutex_);
+  void set_watch_once(std::shared_ptr<Watch> watch) EXCLUDES(control_mutex_);
 
  protected:
   // For a handover. The memory of an imported reply is not reserved.
@@ -38,6 +42,7 @@ class Handle {
   Mutex control_mutex_;
   std::string control_reply_ GUARDED_BY(control_mutex_);
   MemoryReservation reply_memory_ GUARDED_BY(control_mutex_);
+  std::shared_ptr<Watch> watch_ GUARDED_BY(control_mutex_);
 };
 
 // Whether the reads and writes of a handle bypass the kernel's page cache.

@@ -251,6 +251,11 @@ void InodeTable::extend_attributes(KernelInode& node) {
   table_.access_state(node).extension_time = table_.clock.now();
 }
 
+void InodeTable::expire_cached_names() {
+  MutexLock lock(table_.mutex);
+  table_.access_state(*table_.index.find_node(kRootKernelInodeId)).lock_time = table_.clock.now();
+}
+
 void InodeTable::add_truncating_thread(KernelInode& node, ThreadId thread_id) {
   constexpr size_t kMaxThreadCount = 256;  // The oldest makes room, since it has had the most time to finish.
   MutexLock lock(table_.mutex);

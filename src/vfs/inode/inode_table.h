@@ -89,6 +89,8 @@ class InodeTable {
       EXCLUDES(table_.mutex);
   // Extends the cache timeout of the attributes.
   void extend_attributes(KernelInode& node) EXCLUDES(table_.mutex);
+  // Makes the next stat of every path read the metadata.
+  void expire_cached_names() EXCLUDES(table_.mutex);
   // While this is false, as on a detached mount, no attributes are withheld from the kernel.
   void set_can_replace_sizes(bool can_replace_sizes) { table_.can_replace_sizes = can_replace_sizes; }
   // Must precede a reply that may change the kernel's size. Its recipient then truncates the page cache with no lock,

@@ -96,7 +96,8 @@ struct InodeState {
   Inode inode;  // Of a virtual inode: the inode that it describes.
   SteadyClock::time_point fetch_time;
   SteadyClock::time_point change_time;  // When this host last changed the entries of the directory.
-  SteadyClock::time_point lock_time;  // Of the root: when this host last got any lock, which expires all cached names.
+  // Of the root: when this host last got any lock or an event of a watch, which expires all cached names.
+  SteadyClock::time_point lock_time;
   uint64_t lookup_count = 0;
   EntryName last_name;                        // The most recent name, kept after it is removed.
   etcd::Sequence min_base_order = 0;          // The newest head that this host has opened or committed.
