@@ -79,7 +79,7 @@ Status WatchQueries::wait_for_event(Handle& handle, const std::stop_token& stop_
     const TimedMutexLock lock(watch.mutex, *std::move(ownership));
     if (watch.watcher && watch.events.empty()) watch.watcher->wait_for_change(context);
   }
-  return stop_token.stop_requested() ? check_context(context, "waiting for a commit") : Status();
+  return stop_token.stop_requested() ? metadata::check_context(context, "waiting for a commit") : Status();
 }
 
 Result<json> WatchQueries::run_query(Handle& handle, const Inode& directory, const json& query, const Caller& caller) {
