@@ -19,6 +19,7 @@ MODULES = {
     "readers": "time_readers",
     "cold-reads": "time_cold_reads",
     "read-modify-write": "time_read_modify_write",
+    "read-patterns": "time_read_patterns",
     "model-loading": "time_model_loading",
     "merge-fleet": "merge_fleet",
 }

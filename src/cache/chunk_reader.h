@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/buffer_list.h"
 #include "base/call_context.h"
 #include "format/revision.h"
 #include "metadata/inode.h"
@@ -14,6 +15,7 @@ struct ScanAdvice {
   uint64_t window = 0;  // How many bytes of the file may be prefetched and unread.
   // Where a loader has begun to visit the tensors of the file. It will probably read all that follow.
   std::optional<uint64_t> load_offset;
+  bool has_cached_pages = false;  // The page cache seems to have most of the file.
 };
 
 // Reads the chunks of one open file through the host's block cache, and follows the file's access pattern to read
@@ -36,8 +38,11 @@ class FileChunkReader {
     return output;
   }
 
-  // Hints that page faults read this file. Read-ahead then starts sooner.
-  virtual void mark_mapped() {}
+  // Hints that page faults read this file. Read-ahead then starts sooner, unless the mapping may be that of an edit.
+  virtual void mark_mapped(bool /*is_writable*/) {}
+  // Hints that the page cache has `ranges`, which are sorted and disjoint. Read-ahead then skips them, until reads show
+  // that they are gone. It has an effect only before the first read.
+  virtual void set_cached_ranges(std::span<const ByteRange> /*ranges*/) {}
   // Hints that the next read at `range.offset` is the first of several that cover `range`.
   virtual void announce_read(ByteRange /*range*/) {}
   // Whether read-ahead has been started for part of `range`, which has not been read since.
@@ -53,6 +58,10 @@ class ChunkReader {
 
   // Does no I/O.
   virtual std::unique_ptr<FileChunkReader> open_file(metadata::InodeId id) = 0;
+  // Offers the plain bytes of a chunk that this host has uploaded, for later reads. `data` must not change, and keeps
+  // `memory_size` bytes allocated.
+  virtual void add_written_chunk(const format::ChunkRef& /*chunk*/, const BufferList& /*data*/,
+                                 uint64_t /*memory_size*/) {}
 };
 
 }  // namespace sparsefs::cache

@@ -3,6 +3,7 @@
 #include "cache/block_cache.h"
 #include "cache/chunk_reader.h"
 #include "cache/plain_reader.h"
+#include "cache/written_chunk_cache.h"
 #include "format/extent_tree.h"
 
 namespace sparsefs::cache {
@@ -14,7 +15,9 @@ struct FileReaderServices {
   ThreadPool& read_ahead_pool;  // Looks up the extents to read ahead, which may load tree nodes.
   std::shared_ptr<BlockSource> store_source;
   uint64_t max_window = 0;
+  uint64_t written_memory_size = 0;
   mutable PlainReader plain_reader{cache};
+  mutable WrittenChunkCache written_chunks{written_memory_size};
 };
 
 // Small files and isolated small reads are fetched from the store, and everything else from `bulk_source`.

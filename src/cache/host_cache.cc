@@ -15,7 +15,12 @@ HostCache::HostCache(const CacheOptions& options, std::unique_ptr<DiskCache> dis
     : store_(store),
       cache_(std::move(disk), options.memory_size),
       trees_(std::bind_front(&HostCache::load_node, this), options.tree_memory_size),
-      services_{cache_, trees_, read_ahead_pool_, std::make_shared<StoreSource>(store), compute_max_window(options)},
+      services_{cache_,
+                trees_,
+                read_ahead_pool_,
+                std::make_shared<StoreSource>(store),
+                compute_max_window(options),
+                options.memory_size},
       read_ahead_pool_("read-ahead", kReadAheadThreadCount) {}
 
 // Fetches use peers_, whose server uses cache_, so no order of destruction is safe while they run.

@@ -17,6 +17,9 @@ class HostCache : public ChunkReader {
   ~HostCache() override;
 
   std::unique_ptr<FileChunkReader> open_file(metadata::InodeId id) override;
+  void add_written_chunk(const format::ChunkRef& chunk, const BufferList& data, uint64_t memory_size) override {
+    services_.written_chunks.add_chunk(chunk, data, memory_size);
+  }
   format::ExtentTrees& get_trees() { return trees_; }
   // Empty if the peer cache is off.
   std::string get_peer_address() const { return peers_ ? peers_->get_address() : std::string(); }

@@ -12,6 +12,8 @@ constexpr size_t kMaxRangeCount = 4096;
 constexpr uint64_t kWindowGrowthFactor = 4;
 // A stream up to this long may be the read of one delta, whose end cannot be predicted.
 constexpr uint64_t kMaxDeltaLength = 16 * kMiB;
+// Page faults announce no length, so an edit through a mapping reads ahead this part of what it has read.
+constexpr uint64_t kEditWindowDivisor = 4;
 // Smaller requests cannot amortize a round trip, so their streams read ahead from the start, up to kSmallWindow.
 constexpr uint64_t kLargeRequestLength = 512 * kKiB;
 constexpr uint64_t kSmallWindow = 1 * kMiB;
@@ -23,6 +25,7 @@ constexpr uint64_t kMappedTolerance = 2 * kMiB;
 ReadAheadPolicy::Decision ReadAheadPolicy::record_read(ByteRange request, uint64_t file_size, bool is_mapped) {
   ++request_count_;
   read_bytes_ += request.length;
+  std::vector<ByteRange> stride_ranges = strides_.record_read(request, file_size, !unread_.overlaps(request));
   unread_.erase(request);
   if (unread_.range_count() > kMaxRangeCount) unread_ = {};
   if (mapped_ranges_.range_count() > kMaxRangeCount) mapped_ranges_ = {};
@@ -35,15 +38,17 @@ ReadAheadPolicy::Decision ReadAheadPolicy::record_read(ByteRange request, uint64
   ++stream.request_count;
   stream.last_request_index = request_count_;
   if (const auto call = call_ends_.extract(request.offset)) stream.call_end = call.mapped();
-  Decision decision{.is_bulk = is_mapped || stream.read_bytes > format::kBlockSize};
+  Decision decision{.prefetch_ranges = std::move(stride_ranges),
+                    .is_bulk = is_mapped || stream.read_bytes > format::kBlockSize};
 
   const uint64_t end =
       std::max(find_window_end(stream, request, file_size, is_mapped), find_call_end(stream, file_size));
   if (end <= stream.prefetch_end) return decision;
   const ByteRange range{stream.prefetch_end, end - stream.prefetch_end};
-  decision.prefetch_ranges = stream.is_repeat ? std::vector{range} : mapped_ranges_.find_gaps(range);
+  const std::vector<ByteRange> parts = stream.is_repeat ? std::vector{range} : mapped_ranges_.find_gaps(range);
   stream.prefetch_end = end;
-  for (const ByteRange part : decision.prefetch_ranges) unread_.assign(part, {});
+  for (const ByteRange part : parts) unread_.assign(part, {});
+  decision.prefetch_ranges.insert(decision.prefetch_ranges.begin(), parts.begin(), parts.end());
   return decision;
 }
 
@@ -101,13 +106,16 @@ ReadAheadPolicy::Stream& ReadAheadPolicy::find_or_create_stream(ByteRange reques
 }
 
 uint64_t ReadAheadPolicy::compute_window(const Stream& stream, ByteRange request, bool is_mapped) const {
+  const uint64_t excess_length = stream.read_bytes - std::min(stream.read_bytes, kMaxDeltaLength);
+  if (is_mapped && expects_mapped_edits_) {
+    return std::min(std::max(stream.read_bytes / kEditWindowDivisor, excess_length), max_window_);
+  }
   const bool is_whole_file_scan = stream.start == 0 && streams_.size() <= 4;
   if (is_whole_file_scan || (is_mapped && stream.request_count > 1)) {
     return std::min(kWindowGrowthFactor * stream.read_bytes, max_window_);
   }
   const bool has_small_requests = stream.request_count > 1 && request.length < kLargeRequestLength &&
                                   stream.read_bytes < stream.request_count * kLargeRequestLength / 2;
-  const uint64_t excess_length = stream.read_bytes - std::min(stream.read_bytes, kMaxDeltaLength);
   return std::clamp(excess_length, has_small_requests ? std::min(stream.read_bytes, kSmallWindow) : 0, max_window_);
 }
 

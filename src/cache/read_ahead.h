@@ -4,11 +4,12 @@
 #include <vector>
 
 #include "base/range_map.h"
+#include "cache/stride_detector.h"
 
 namespace sparsefs::cache {
 
-// Detects the sequential streams in the reads of one file and decides what to read ahead. Does no I/O; not
-// thread-safe. journal/read-ahead.md explains the thresholds.
+// Detects the sequential streams and the strided scans in the reads of one file and decides what to read ahead. Does no
+// I/O; not thread-safe. journal/read-ahead.md explains the thresholds.
 class ReadAheadPolicy {
  public:
   struct Decision {
@@ -16,10 +17,12 @@ class ReadAheadPolicy {
     bool is_bulk = false;  // False for an isolated small read, for which latency matters most.
   };
 
-  explicit ReadAheadPolicy(uint64_t max_window) : max_window_(max_window) {}
+  explicit ReadAheadPolicy(uint64_t max_window) : max_window_(max_window), strides_(max_window) {}
 
   // `is_mapped` means that the request may come from a page fault.
   Decision record_read(ByteRange request, uint64_t file_size, bool is_mapped);
+  // A mapping may be that of an edit, whose runs of faults end like deltas.
+  void expect_mapped_edits() { expects_mapped_edits_ = true; }
   // The next request at `range.offset` belongs to a call that reads all of `range`.
   void announce_read(ByteRange range);
   bool is_read_ahead(ByteRange range) const { return unread_.overlaps(range); }
@@ -44,6 +47,8 @@ class ReadAheadPolicy {
   uint64_t compute_fair_share() const;
 
   const uint64_t max_window_;
+  StrideDetector strides_;
+  bool expects_mapped_edits_ = false;
   std::vector<Stream> streams_;
   std::map<uint64_t, uint64_t> call_ends_;  // Of announced calls, by the offset of their next request.
   RangeSet unread_;                         // Read ahead, but not yet read.

@@ -11,7 +11,7 @@ constexpr Duration kKeepaliveInterval{500};
 constexpr size_t kMaxMessageSize = 16 * kMiB;
 
 // Splits the body of a watch into its messages. The reply to a progress request only shows that the member is alive:
-// before etcd 3.4.26 and 3.5.9, its revision can overtake events.
+// in early releases of etcd 3.5, its revision can overtake events.
 class WatchDecoder {
  public:
   WatchDecoder(const WatchRequest& request, Sequence sequence_offset)

@@ -56,6 +56,7 @@ Status handle_open(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_
   // the faults of the new mapping.
   info->direct_io = info->fh != kHelperHandle && get_handle(info).is_mappable() &&
                     get_handle(info).get_mode() == vfs::HandleMode::kDirect;
+  if (info->fh != kHelperHandle) server.read_ahead.prepare_open(info->flags);
   if (fuse_reply_open(request, info) != 0 && info->fh != kHelperHandle) release_kernel_handle(server, info);
   return {};
 }

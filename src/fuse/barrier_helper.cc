@@ -27,7 +27,6 @@ namespace {
 // A barrier waits for the inode lock, and the FSYNC that holds it may wait for another request. So those have a pool of
 // their own. Requests of one pool never wait for one another, so a full pool delays but cannot deadlock.
 constexpr size_t kThreadCount = 256;
-constexpr std::string_view kReadAheadKiB = "1024";
 
 std::atomic<int> abort_descriptor = -1;
 std::atomic<int> backing_abort_descriptor = -1;
@@ -39,12 +38,6 @@ bool abort_connection(int descriptor) { return descriptor < 0 || write(descripto
 [[noreturn]] void abort_connection_and_exit(int = 0) {
   const bool is_backing_aborted = abort_connection(backing_abort_descriptor);
   _exit(abort_connection(abort_descriptor) && is_backing_aborted ? 0 : 1);
-}
-
-// The kernel's default of 128 KiB limits the speed of mappings (journal/read-ahead.md). Only root may raise it.
-void raise_kernel_read_ahead(dev_t device) {
-  const auto file = File::open(std::format("/sys/class/bdi/0:{}/read_ahead_kb", minor(device)), O_WRONLY);
-  if (file) std::ignore = file->write_at(0, as_byte_span(kReadAheadKiB));
 }
 
 bool receive_request(BarrierRequest& request) {
@@ -115,10 +108,7 @@ int run_barrier_helper() {
   const dev_t device_number = std::stoull(connection->text);
   const dev_t backing_device_number = std::stoull(connection->text.substr(connection->text.find(' ')));
   const int backing_root = backing_device_number != 0 ? files.at(kBackingMountRoot).descriptor() : -1;
-  if (backing_device_number != 0) {
-    backing_abort_descriptor = open_abort_file(backing_device_number);
-    raise_kernel_read_ahead(backing_device_number);
-  }
+  if (backing_device_number != 0) backing_abort_descriptor = open_abort_file(backing_device_number);
   Result<File> keeper_device = clone_fuse_device(files[kDaemonDevice].descriptor());
   if (!keeper_device) {
     std::cerr << "bind mounts will not survive a crash of the mount: " << keeper_device.error().message << '\n';
@@ -126,7 +116,6 @@ int run_barrier_helper() {
   abort_descriptor = open_abort_file(device_number);
   // After an unmount, the number may already be that of another connection.
   if (pollfd event{files[kDaemonDevice].descriptor()}; poll(&event, 1, 0) > 0) return 1;
-  raise_kernel_read_ahead(device_number);
   std::ignore = send_local_message(daemon_socket, kHelperStartedMessage);
 
   if (files.size() > 1 + (backing_device_number != 0 ? kBackingMountRoot : kRecoveryTableFile)) {

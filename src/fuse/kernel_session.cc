@@ -178,6 +178,9 @@ void KernelSession::try_enable_backing(Result<std::unique_ptr<BackingMount>> bac
 
 void KernelSession::finish_initialization() {
   server_.notifier.set_session(channel_->get_session(), server_.connection.identity.device);
+  server_.read_ahead.set_device(server_.connection.identity.device);
+  server_.read_ahead.prepare_open(O_RDONLY);  // With two mounts, the outer one's limits POSIX_FADV_WILLNEED.
+  if (backing_) server_.read_ahead.set_device(server_.connection.backing_device);
   server_.recovery_table.create_file(server_.connection);
 }
 

@@ -4,10 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/buffer_reserve.h"
+#include "base/reserved_thread.h"
 #include "base/thread_start.h"
 #include "cache/host_cache.h"
 #include "fuse/crash_recovery.h"
 #include "fuse/handover.h"
+#include "fuse/inode_pruner.h"
 #include "fuse/kernel_defects.h"
 #include "fuse/kernel_session.h"
 #include "fuse/start_checks.h"
@@ -186,6 +188,7 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
                 *request_headers,
                 options.io_timeout,
                 RootAccess(processes, options.read_only)};
+  ReservedThread pruner;
   // From here on, the mount can do without every further thread.
   TRY(check_threads_started());
   TRY(barrier.start());
@@ -197,8 +200,12 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
     spdlog::warn("cannot record the filesystem's identity: {}", status.error().message);
   }
   cluster_locks.start();
-  return serve_requests(server, *kernel_session, transfer, options, directory_lock, takeover.has_value(), on_ready,
-                        stop_token);
+  pruner.start_task(std::bind_front(run_inode_pruner, std::ref(filesystem.get_inodes()),
+                                    kernel_session->get_descriptor(), options.mountpoint));
+  Status status = serve_requests(server, *kernel_session, transfer, options, directory_lock, takeover.has_value(),
+                                 on_ready, stop_token);
+  pruner.stop_task();  // It uses the descriptor of the session.
+  return status;
 }
 
 }  // namespace sparsefs::fuse

@@ -12,6 +12,7 @@ Status encode_handle(Server& server, const vfs::FileHandlePointer& handle, const
   BackingFileTable* const backing_files = server.notifier.get_backing_files();
   if (backing_files == nullptr) {
     info->keep_cache = true;  // FileOpener has dropped the pages if they were those of another revision.
+    server.read_ahead.prepare_open(info->flags);
     return {};
   }
   const auto refresh_size = [&] {

@@ -4,6 +4,7 @@
 #include "fuse/barrier.h"
 #include "fuse/handle_table.h"
 #include "fuse/kernel_notifier.h"
+#include "fuse/kernel_read_ahead.h"
 #include "fuse/kill_watchdog.h"
 #include "fuse/request_gate.h"
 #include "fuse/root_access.h"
@@ -32,6 +33,7 @@ struct Server {
   KillWatchdog watchdog{filesystem.get_stop_token()};
   RecoveryTable recovery_table;
   HandleTable handles{recovery_table};
+  KernelReadAhead read_ahead;
   std::stop_source disconnect_source;  // Stopped once the kernel has closed the connection.
 };
 

@@ -47,7 +47,8 @@ nghttp2_ssize read_request_body(nghttp2_session*, int32_t, uint8_t* output, size
   Exchange& exchange = *static_cast<Exchange*>(user_data);
   const size_t size = exchange.request_body.copy(reinterpret_cast<char*>(output), capacity, exchange.sent_size);
   exchange.sent_size += size;
-  if (exchange.stream != nullptr) return size == 0 ? nghttp2_ssize{NGHTTP2_ERR_DEFERRED} : static_cast<nghttp2_ssize>(size);
+  if (exchange.stream != nullptr)
+    return size == 0 ? nghttp2_ssize{NGHTTP2_ERR_DEFERRED} : static_cast<nghttp2_ssize>(size);
   if (exchange.sent_size == exchange.request_body.size()) *flags |= NGHTTP2_DATA_FLAG_EOF;
   return static_cast<nghttp2_ssize>(size);
 }

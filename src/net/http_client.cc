@@ -416,17 +416,20 @@ HttpClient::~HttpClient() {
   }
 }
 
-Result<HttpResponse> HttpClient::send(const std::string& address, HttpRequest request, const CallContext& context, std::optional<HttpStream> stream) {
+Result<HttpResponse> HttpClient::send(const std::string& address, HttpRequest request, const CallContext& context,
+                                      std::optional<HttpStream> stream) {
   std::promise<Result<HttpResponse>> promise;
   auto future = promise.get_future();
-  send_async(address, std::move(request), context, [promise = std::move(promise)](Result<HttpResponse> result) mutable {
-    promise.set_value(std::move(result));
-  }, nullptr, nullptr, std::move(stream));
+  send_async(
+      address, std::move(request), context,
+      [promise = std::move(promise)](Result<HttpResponse> result) mutable { promise.set_value(std::move(result)); },
+      nullptr, nullptr, std::move(stream));
   return future.get();
 }
 
 void HttpClient::send_async(const std::string& address, HttpRequest request, const CallContext& context,
-                            ResponseCallback callback, CallerLoop* caller_loop, std::shared_ptr<UploadTrace> upload, std::optional<HttpStream> stream) {
+                            ResponseCallback callback, CallerLoop* caller_loop, std::shared_ptr<UploadTrace> upload,
+                            std::optional<HttpStream> stream) {
   std::call_once(state_->pool_sweep_flag, [this] {
     ClientWorker& worker = state_->workers.front();
     worker.loop->post([&worker, &resources = state_->resources] {
@@ -437,8 +440,8 @@ void HttpClient::send_async(const std::string& address, HttpRequest request, con
   const auto get_call_count = [](const ClientWorker& other) { return other.call_count.load(); };
   ClientWorker& worker =
       caller_loop != nullptr ? *caller_loop->worker_ : *std::ranges::min_element(state_->workers, {}, get_call_count);
-  const auto call =
-      std::make_shared<Call>(state_->resources, worker, address, context, std::move(callback), std::move(upload), std::move(stream));
+  const auto call = std::make_shared<Call>(state_->resources, worker, address, context, std::move(callback),
+                                           std::move(upload), std::move(stream));
   if (!worker.loop->post([call, request = std::move(request)]() mutable { call->start(std::move(request)); })) {
     call->cancel_unstarted();
   }

@@ -16,7 +16,8 @@ class RangeReader {
   // loads at most `max_extent_count` extents of each tree.
   Result<RangeSet> find_data_ranges(ResolvedRange& resolution, ByteRange& window, size_t max_extent_count,
                                     const CallContext& context) const;
-  void mark_mapped() const { chunk_reader_->mark_mapped(); }
+  void mark_mapped(bool is_writable) const { chunk_reader_->mark_mapped(is_writable); }
+  void set_cached_ranges(std::span<const ByteRange> ranges) const { chunk_reader_->set_cached_ranges(ranges); }
   void announce_read(ByteRange range) const { chunk_reader_->announce_read(range); }
   bool is_read_ahead(ByteRange range) const { return chunk_reader_->is_read_ahead(range); }
   void prefetch_range(ByteRange range) const { chunk_reader_->prefetch_range(range); }

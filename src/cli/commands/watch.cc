@@ -104,9 +104,10 @@ class WatchCommand : public Command {
   static std::string format_text_line(const nlohmann::json& event, const std::string& path) {
     uint64_t changed_bytes = 0;
     for (const nlohmann::json& range : event["ranges"]) changed_bytes += range["length"].get<uint64_t>();
-    const std::string change = event["needs_full_read"] == true
-                                   ? "read the whole file"
-                                   : std::format("{} in {} range(s)", format_byte_size(changed_bytes), event["ranges"].size());
+    const std::string change =
+        event["needs_full_read"] == true
+            ? "read the whole file"
+            : std::format("{} in {} range(s)", format_byte_size(changed_bytes), event["ranges"].size());
     return std::format("{}: sequence {}, cursor {}, size {}, {}", replace_control_characters(path),
                        event["sequence"].dump(), event["cursor"].dump(), format_byte_size(event["size"]), change);
   }
@@ -116,7 +117,8 @@ class WatchCommand : public Command {
   bool is_json_ = false;
   std::filesystem::path directory_path_;
   File directory_;
-  nlohmann::json query_{{"command", "watch"}, {"names", nlohmann::json::array()}, {"position", nlohmann::json::object()}};
+  nlohmann::json query_{
+      {"command", "watch"}, {"names", nlohmann::json::array()}, {"position", nlohmann::json::object()}};
   bool is_transient_ = false;  // Of the last error of send_query().
 };
 

@@ -76,7 +76,8 @@ void ChangeFeed::run_watch(etcd::Sequence sequence, const std::stop_token& stop_
     spdlog::debug("the etcd watch ended after sequence {}: {}", sequence, error.message);
     if (SteadyClock::now() > reset_time) backoff = {};
     if (error.code != ErrorCode::kConflict) continue;
-    const auto result = etcd_.execute({.on_success = {etcd::Get{keys::kFormat}}}, context.with_timeout(kRequestTimeout));
+    const auto result =
+        etcd_.execute({.on_success = {etcd::Get{keys::kFormat}}}, context.with_timeout(kRequestTimeout));
     if (result) restart_at(sequence = result->revision, stop_token);
   }
 }

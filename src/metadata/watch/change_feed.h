@@ -26,11 +26,11 @@ class ChangeFeed {
   ~ChangeFeed();
 
   // A feed that is not running starts after `sequence`. The result may outlive this object.
-  Subscription subscribe(etcd::Sequence sequence) EXCLUDES(state_->mutex);
+  Subscription subscribe(etcd::Sequence sequence) EXCLUDES(state_ -> mutex);
   // Returns every change after `sequence` that has arrived, with whole transactions, or nothing if some are unknown.
   // Waits for the first until `context` expires.
   std::optional<std::vector<MetadataChange>> wait_for_changes(etcd::Sequence sequence, const CallContext& context)
-      EXCLUDES(state_->mutex);
+      EXCLUDES(state_ -> mutex);
 
  private:
   struct State {
@@ -42,9 +42,10 @@ class ChangeFeed {
     std::deque<MetadataChange> changes GUARDED_BY(mutex);
   };
 
-  void run_watch(etcd::Sequence sequence, const std::stop_token& stop_token) EXCLUDES(state_->mutex);
-  void add_changes(std::span<const etcd::KeyChange> changes, const std::stop_token& stop_token) EXCLUDES(state_->mutex);
-  void restart_at(etcd::Sequence sequence, const std::stop_token& stop_token) EXCLUDES(state_->mutex);
+  void run_watch(etcd::Sequence sequence, const std::stop_token& stop_token) EXCLUDES(state_ -> mutex);
+  void add_changes(std::span<const etcd::KeyChange> changes, const std::stop_token& stop_token)
+      EXCLUDES(state_ -> mutex);
+  void restart_at(etcd::Sequence sequence, const std::stop_token& stop_token) EXCLUDES(state_ -> mutex);
 
   etcd::KeyValueStore& etcd_;
   const std::shared_ptr<State> state_ = std::make_shared<State>();

@@ -51,11 +51,13 @@ class EventReader {
 
   Result<bool> check_access(const std::string& path, const Inode& inode) {
     const uint32_t access_bits = (tree_.is_in_target(path) ? S_IROTH : 0) | (S_ISDIR(inode.mode) ? S_IXOTH : 0);
-    if (!refused_paths_.contains(path.substr(0, path.rfind('/'))) && can_access_(inode.get_permissions(), access_bits)) {
+    if (!refused_paths_.contains(path.substr(0, path.rfind('/'))) &&
+        can_access_(inode.get_permissions(), access_bits)) {
       return true;
     }
     if (path.size() <= tree_.get_target().size()) {
-      return make_error(ErrorCode::kPermissionDenied, "the mode of the watched path, or of a directory above, refuses access");
+      return make_error(ErrorCode::kPermissionDenied,
+                        "the mode of the watched path, or of a directory above, refuses access");
     }
     refused_paths_.insert(path);
     return false;
@@ -70,7 +72,8 @@ class EventReader {
     const auto is_readable = [&](const HistoryEntry& stored) {
       return !stored.permissions || can_access_(*stored.permissions, S_IROTH);
     };
-    std::vector<PathRevision> revisions = list_new_revisions(file, entry.name_sequence, segments, {*cursor, known_sequence});
+    std::vector<PathRevision> revisions =
+        list_new_revisions(file, entry.name_sequence, segments, {*cursor, known_sequence});
     if (revisions.size() > 1 && events_.size() + revisions.size() > kMaxCompleteEventCount) {
       revisions = {{revisions.back().entry, revisions.back().position}};
     }
@@ -125,10 +128,12 @@ Result<std::vector<WatchEvent>> PathWatcher::read_events(const AccessCheck& can_
     if (!has_error_code(events, ErrorCode::kConflict)) return events;
   }
   invalidation_ = {.subtrees = {""}};
-  return etcd::retry_with_compaction_hold(etcd_, context, std::bind_front(&PathWatcher::read_whole_tree, this, can_access));
+  return etcd::retry_with_compaction_hold(etcd_, context,
+                                          std::bind_front(&PathWatcher::read_whole_tree, this, can_access));
 }
 
-Result<std::vector<WatchEvent>> PathWatcher::read_whole_tree(const AccessCheck& can_access, const CallContext& context) {
+Result<std::vector<WatchEvent>> PathWatcher::read_whole_tree(const AccessCheck& can_access,
+                                                             const CallContext& context) {
   const etcd::Sequence sequence = TRY(etcd_.execute({.on_success = {etcd::Get{keys::kFormat}}}, context)).revision;
   if (position_ && position_->cursor > sequence) {
     return make_error(ErrorCode::kInvalidArgument, "sequence {} is in the future: the filesystem has reached {}",

@@ -22,9 +22,9 @@ bool has_ancestor(const std::set<std::string>& subtrees, std::string path) {
 // Reads subtrees at one sequence.
 struct SubtreeReader {
   Status read_entry(const std::string& parent_path, const WatchedTree::Entry& parent, const std::string& name) {
-    const auto result = TRY(etcd.execute(
-        {.on_success = {etcd::Get{.key = keys::format_entry({parent.id, name}), .revision = sequence}}},
-        contexts.make_context()));
+    const auto result = TRY(
+        etcd.execute({.on_success = {etcd::Get{.key = keys::format_entry({parent.id, name}), .revision = sequence}}},
+                     contexts.make_context()));
     for (const etcd::KeyValue& key : result.results.at(0)) TRY(add_entry(parent_path, parent, key));
     return {};
   }
@@ -80,8 +80,8 @@ bool WatchedTree::is_in_target(std::string_view path) const { return is_in_subtr
 
 void WatchedTree::add_changes(std::span<const MetadataChange> changes, Invalidation& invalidation) const {
   for (const MetadataChange& change : changes) {
-    for (auto known = paths_.lower_bound({change.inode_id, ""}); known != paths_.end() && known->first == change.inode_id;
-         ++known) {
+    for (auto known = paths_.lower_bound({change.inode_id, ""});
+         known != paths_.end() && known->first == change.inode_id; ++known) {
       std::string path(known->second);
       if (change.name.empty()) {
         invalidation.files.insert(std::move(path));
@@ -117,7 +117,8 @@ void WatchedTree::replace_entries(const Invalidation& invalidation, Entries entr
     erase_entries(entries_.lower_bound(path), entries_.upper_bound(path));
     erase_entries(entries_.lower_bound(path + '/'), entries_.lower_bound(etcd::get_prefix_end(path + '/')));
   }
-  for (const auto& [path, entry] : entries) paths_.emplace(entry.id, entries_.insert_or_assign(path, entry).first->first);
+  for (const auto& [path, entry] : entries)
+    paths_.emplace(entry.id, entries_.insert_or_assign(path, entry).first->first);
 }
 
 void WatchedTree::erase_entries(Entries::iterator first, Entries::iterator last) {

@@ -156,7 +156,8 @@ json WatchQueries::describe_event(const metadata::WatchEvent& event, size_t max_
   }
   json ranges = json::array();
   for (const ByteRange range : changed_ranges.value_or(std::vector<ByteRange>{{0, size}})) {
-    if (range.offset < size) ranges.push_back({{"offset", range.offset}, {"length", std::min(range.end(), size) - range.offset}});
+    if (range.offset < size)
+      ranges.push_back({{"offset", range.offset}, {"length", std::min(range.end(), size) - range.offset}});
   }
   return {{"path", etcd::encode_base64(event.path)},
           {"sequence", event.head.sequence},

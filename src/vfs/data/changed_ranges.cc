@@ -42,7 +42,8 @@ Result<std::vector<ByteRange>> list_changed_ranges(format::ExtentTrees& trees, c
     const std::vector<ByteRange> page = TRY(trees.find_differences(
         from.revision, to.revision, context, format::ChunkEquality::kSameId, {offset, kPageDifferenceCount}));
     for (const ByteRange range : page) {
-      if (range.offset < smaller_size) joiner.add_range({range.offset, std::min(range.end(), smaller_size) - range.offset});
+      if (range.offset < smaller_size)
+        joiner.add_range({range.offset, std::min(range.end(), smaller_size) - range.offset});
     }
     offset = page.size() == kPageDifferenceCount ? page.back().end() : smaller_size;
   }

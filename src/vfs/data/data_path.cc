@@ -77,8 +77,12 @@ void DataPath::remove_handle(const FileHandle& handle) {
 Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath path, const Caller& caller) {
   TRY(handle.check_usable());
   handle.mark_accessed();
-  announce_read_call(handle, range, path, caller);
   KernelInode& node = *handle.get_node();
+  // An mmap() of a writable handle drops every page.
+  if (path == IoPath::kPageCache && !handle.has_read_pages() && !handle.is_mappable()) {
+    handle.get_file()->set_cached_ranges(node.get_page_cache().list_cached_ranges());
+  }
+  announce_read_call(handle, range, path, caller);
   std::unique_ptr<KernelInode, void (*)(KernelInode*)> page_read(
       nullptr, [](KernelInode* read_node) { read_node->end_page_read(); });
   if (path == IoPath::kDirect) {

@@ -115,6 +115,18 @@ bool PageCacheGuard::may_have_cached_pages(ByteRange range) {
   return cached_.overlaps(range);
 }
 
+std::vector<ByteRange> PageCacheGuard::list_cached_ranges() {
+  std::vector<ByteRange> ranges;
+  MutexLock lock(mutex_);
+  cached_.visit(kAllOffsets, [&](ByteRange range, Covered) { ranges.push_back(range); });
+  return ranges;
+}
+
+uint64_t PageCacheGuard::count_cached_bytes() {
+  MutexLock lock(mutex_);
+  return cached_.byte_count();
+}
+
 uint64_t PageCacheGuard::find_cached_offset(uint64_t offset) {
   MutexLock lock(mutex_);
   const auto range = cached_.find_next_range(offset);
@@ -147,6 +159,11 @@ std::vector<ByteRange> PageCacheGuard::list_mappable_ranges(ByteRange range) {
 uint64_t PageCacheGuard::count_mappable_bytes() {
   MutexLock lock(mutex_);
   return (mappable_ ? *mappable_ : cached_).byte_count();
+}
+
+void PageCacheGuard::forget_pages(ByteRange pages) {
+  MutexLock lock(mutex_);
+  cached_.erase(pages);
 }
 
 void PageCacheGuard::reset() {

@@ -61,6 +61,8 @@ class PageCacheGuard {
   void clear_deferred_invalidations() EXCLUDES(mutex_);
 
   bool may_have_cached_pages(ByteRange range = {0, INT64_MAX}) EXCLUDES(mutex_);
+  std::vector<ByteRange> list_cached_ranges() EXCLUDES(mutex_);
+  uint64_t count_cached_bytes() EXCLUDES(mutex_);
   // Return the first offset from `offset` on that may be cached, and the first that is not; INT64_MAX if there is none.
   uint64_t find_cached_offset(uint64_t offset) EXCLUDES(mutex_);
   uint64_t find_uncached_offset(uint64_t offset) EXCLUDES(mutex_);
@@ -73,6 +75,8 @@ class PageCacheGuard {
   std::vector<ByteRange> list_mappable_ranges(ByteRange range) EXCLUDES(mutex_);
   uint64_t count_mappable_bytes() EXCLUDES(mutex_);
 
+  // The invalidation of `pages` must follow, and none of them may be dirty.
+  void forget_pages(ByteRange pages) EXCLUDES(mutex_);
   // Call once the kernel has dropped every page and can read no new one.
   void reset() EXCLUDES(mutex_);
 

@@ -16,6 +16,8 @@ std::optional<Buffer> PagePrefiller::record_page_read(const FileHandle& handle, 
   const auto file = handle.get_file();
   const uint64_t size = file->get_state().size;
   if (size <= options_.min_scan_length || handle.has_retired_generation()) return std::nullopt;
+  const cache::ScanAdvice advice = file->get_scan_advice();
+  if (advice.has_cached_pages) return std::nullopt;  // It would fetch those pages again.
   MutexLock lock(mutex_);
   if (is_stopped_ || is_paused_ || writers_.contains(node->get_id())) return std::nullopt;
   std::shared_ptr<Scan>& scan = scans_[node->get_id()];
@@ -25,7 +27,7 @@ std::optional<Buffer> PagePrefiller::record_page_read(const FileHandle& handle, 
   }
   scan->readers.insert(&handle);
   scan->is_mapped |= handle.is_mapped();
-  if (const auto offset = file->get_scan_advice().load_offset) scan->plan.expect_load(*offset);
+  if (advice.load_offset) scan->plan.expect_load(*advice.load_offset);
   std::optional<Buffer> bytes = scan->plan.record_request(range, handle.is_mapped());
   if (!schedule_ranges(*scan)) return bytes;
   for (; scan->worker_count < options_.thread_count; ++scan->worker_count) {

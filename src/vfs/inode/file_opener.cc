@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "vfs/flush/policy_rules.h"
 #include "vfs/inode/handle.h"
+#include "vfs/inode/page_refresher.h"
 #include "vfs/names/permission_checker.h"
 
 namespace sparsefs::vfs {
@@ -34,7 +35,8 @@ bool may_have_changes(KernelInode& node, overlay::OpenFile* file) {
 
 FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, LookupHistory& lookups,
                        PathPrefetcher& prefetcher, CommitRouter& commits, SnapshotView& snapshots)
-    : options_(environment.options),
+    : environment_(environment),
+      options_(environment.options),
       contexts_(environment.contexts),
       clock_(environment.services.clock),
       directory_tree_(environment.services.directory_tree),
@@ -75,7 +77,9 @@ Result<OpenedNode> FileOpener::open_node(const KernelInodePointer& node, CacheGe
 
 Result<OpenedNode> FileOpener::open_for_truncation(const KernelInodePointer& node, CacheGeneration generation,
                                                    const Caller& caller) {
-  return open_by_path(node, generation, O_WRONLY, caller);
+  OpenedNode opened = TRY(open_by_path(node, generation, O_WRONLY, caller));
+  inodes_.take_page_head(*node);  // The file changes without a refresh.
+  return opened;
 }
 
 Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node, const EntryName& name, int open_flags,
@@ -85,6 +89,7 @@ Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node,
   opened.pending_open.try_join_generation(std::nullopt, is_open_for_writing(open_flags));
   const bool is_pinned = created.pin && created.inode.id == inodes_.get_inode(*node).id;
   if (!is_pinned || !inodes_.open_node(node, created, {}, create_file_)) TRY(open_head(node, make_context(caller)));
+  inodes_.take_page_head(*node);  // drop_stale_pages() drops them all.
   node->is_size_change_pending_ = node->was_size_withheld_ = false;
   if (is_open_for_writing(open_flags)) record_writer(*node, caller, /*is_after_removal=*/false);
   inodes_.get_names().record_open(*node, name, get_name_use(open_flags), /*replacement_id=*/std::nullopt);
@@ -147,6 +152,7 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
     constexpr std::string_view kReason = "the file has a writer in another cache generation";
     return is_retry ? make_error(ErrorCode::kStale, "{}", kReason) : request_retry(kReason);
   }
+  if (is_retired) inodes_.take_page_head(*node);  // It describes the pages of another generation.
   if (is_retired && is_open_for_writing(open_flags)) node->has_stale_kernel_cache_ = true;
   const bool is_open = prefetched && inodes_.open_node(node, prefetched->head, prefetched->fetch_time, create_file_);
   Status status = is_open ? Status() : open_head(node, context);
@@ -278,7 +284,7 @@ void FileOpener::wait_for_truncations(KernelInode& node, const Caller& caller) {
 // The invalidation makes the kernel ignore the replies that are in flight with the old size, except for that of a
 // SETATTR. It does not correct the size that O_APPEND uses.
 Status FileOpener::replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context) {
-  kernel_cache_.invalidate_pages(node, kWholeFile);
+  drop_outdated_pages(environment_, inodes_, node, context);
   TRY(kernel_cache_.refresh_backing_size(node, *inodes_.get_file(node), context));
   const bool is_replaced = barrier_.replace_size(node.get_id(), context).has_value();
   node.is_size_change_pending_ = false;

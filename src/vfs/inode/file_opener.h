@@ -58,6 +58,7 @@ class FileOpener {
   // Fails with kStale if the helper has failed and the kernel has not got the size from a lookup either.
   Status replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context);
 
+  const Environment& environment_;
   const Options& options_;
   const ContextFactory& contexts_;
   Clock& clock_;

@@ -67,7 +67,7 @@ void FileHandle::mark_accessed() {
 
 void FileHandle::mark_mapped() {
   is_mapped_ = true;
-  get_file()->mark_mapped();
+  get_file()->mark_mapped(is_mappable());
 }
 
 Status FileHandle::check_usable() const {

@@ -4,6 +4,21 @@
 #include "vfs/flush/policy_rules.h"
 
 namespace sparsefs::vfs {
+namespace {
+
+// Fewer are read again in less time than a comparison of two revisions takes.
+constexpr uint64_t kMinKeptPageBytes = 2 * kMiB;
+
+// For a node whose last reference ends. An unlinked file and a moved append are clean without a revision of their own,
+// and a revoked mapping can still change pages.
+bool has_only_pages_of_head(KernelInode& node, const InodeState& state) {
+  const overlay::FileState file = state.open.file->get_state();
+  return !node.is_virtual() && !node.has_unknown_kernel_size() && !file.is_dirty && !file.is_unlinked &&
+         file.size == state.inode.head.revision.size &&
+         !node.get_handles().may_have_revoked_mapping(node.get_handles().get_generation());
+}
+
+}  // namespace
 
 InodeTable::InodeTable(const Inode& root, const Options& options, Clock& clock,
                        std::function<uint64_t()> get_format_version)
@@ -99,6 +114,12 @@ bool InodeTable::has_cached_attributes(KernelInode& node, Duration max_age) {
   return table_.get_cache_expiry(node) - table_.cache_timeout + max_age > table_.clock.now();
 }
 
+std::optional<SteadyClock::time_point> InodeTable::find_fetch_time_if_closed(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  const InodeState& state = table_.access_state(node);
+  return state.open.file ? std::nullopt : std::optional(state.fetch_time);
+}
+
 InodeDescription InodeTable::describe_node(KernelInode& node) {
   MutexLock lock(table_.mutex);
   return table_.make_description(node);
@@ -166,7 +187,11 @@ bool InodeTable::open_node(const KernelInodePointer& node, metadata::PinnedInode
     if (!node->is_virtual() && base.inode.head.get_order() < state.min_base_order) return false;
     NodeIndex::update_inode(*node, base.inode, fetch_time);
     set_base(*node, base.inode);
-    if (node->has_stale_kernel_cache_) node->get_page_cache().reset();  // Each open drops the pages before it returns.
+    if (!node->has_stale_kernel_cache_) {
+      state.page_head.reset();
+    } else if (!state.page_head) {
+      node->get_page_cache().reset();  // Each open drops the pages before it returns.
+    }
     state.open.is_pinned_by_successor = base.inode.link_count == 0;
     state.open.file = create_file(node, std::move(base));
     if (state.is_unlinked && state.inode.link_count == 0) state.open.file->mark_unlinked();
@@ -211,12 +236,21 @@ void InodeTable::remove_reference(KernelInode& node) {
     }
   }
   if (state.open.file->get_state().is_dirty) node.has_stale_kernel_cache_ = true;
+  state.page_head.reset();
+  if (node.get_page_cache().count_cached_bytes() >= kMinKeptPageBytes && has_only_pages_of_head(node, state)) {
+    state.page_head = state.inode.head;
+  }
   std::exchange(state.open, {}).file->abandon();
   // These names may lead to another file by now, and the attributes describe the base and not the head.
   for (const EntryName& name : table_.index.get_names().list_names(node, NameUse::kReading))
     *table_.index.get_names().find_binding(name) = {table_.index.find_node(node.get_id())};
   table_.node_closed.notify_all();
   table_.index.remove_if_unused(node);
+}
+
+std::optional<metadata::Head> InodeTable::take_page_head(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  return std::exchange(table_.access_state(node).page_head, std::nullopt);
 }
 
 bool InodeTable::wait_for_release(KernelInode& node, Deadline deadline) {

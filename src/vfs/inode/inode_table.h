@@ -51,6 +51,7 @@ class InodeTable {
   bool may_have_outdated_kernel_permissions(KernelInode& node) EXCLUDES(table_.mutex);
   bool is_superseded(KernelInode& node) EXCLUDES(table_.mutex);
   bool has_cached_attributes(KernelInode& node, Duration max_age) EXCLUDES(table_.mutex);
+  std::optional<SteadyClock::time_point> find_fetch_time_if_closed(KernelInode& node) EXCLUDES(table_.mutex);
   InodeDescription describe_node(KernelInode& node) EXCLUDES(table_.mutex);
 
   // Lookups. Each description that these return counts until forget_node().
@@ -75,6 +76,8 @@ class InodeTable {
   bool try_replace_base(const KernelInodePointer& node, const metadata::PinnedInode& base,
                         const HandlePredicate& keeps_revision, const FileFactory& create_file) EXCLUDES(table_.mutex);
   void remove_reference(KernelInode& node) EXCLUDES(table_.mutex);
+  // Returns and resets InodeState::page_head.
+  std::optional<metadata::Head> take_page_head(KernelInode& node) EXCLUDES(table_.mutex);
   // Returns false if the node still has references, and no active handle, at `deadline`.
   bool wait_for_release(KernelInode& node, Deadline deadline) EXCLUDES(table_.mutex);
   // For a node whose handles have no descriptor left. Does nothing if it is dirty or in use, or if its open count is

@@ -127,6 +127,9 @@ struct InodeState {
   bool is_alias = false;  // See InodeTable::lookup_alias().
   // The recipients of descriptions with `may_change_size`, until an open has waited for them.
   std::vector<ThreadId> truncating_thread_ids;
+  // If set, every page that the kernel has holds the bytes of this revision. It is set by the last close, and ends with
+  // the next open, before that can read or change a page.
+  std::optional<metadata::Head> page_head;
 };
 
 // A file has one current kernel inode, which follows its head while it is closed. Another one is superseded: lookups

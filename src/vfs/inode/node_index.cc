@@ -2,10 +2,19 @@
 
 #include <sys/stat.h>
 
+#include "base/metrics.h"
 #include "vfs/flush/death_rules.h"
 #include "vfs/flush/policy_rules.h"
 
 namespace sparsefs::vfs {
+namespace {
+
+void report_node_count(size_t count) {
+  static auto& gauge = get_gauge("kernel_inodes", "Files and directories that the kernel knows");
+  gauge.Set(static_cast<double>(count));
+}
+
+}  // namespace
 
 KernelInodePointer NodeIndex::find_node(KernelInodeId id) const {
   const auto found = nodes_.find(remove_generation(id));
@@ -41,6 +50,7 @@ KernelInodePointer NodeIndex::create_node(KernelInodeKind kind, const Inode& ino
   node->has_set_id_bits_ = (inode.mode & (S_ISUID | S_ISGID)) != 0;
   node->mark_kernel_permissions_current();
   nodes_[node->get_id()] = node;
+  report_node_count(nodes_.size());
   return node;
 }
 
@@ -194,6 +204,7 @@ void NodeIndex::remove_if_unused(KernelInode& node) {
   if (access_state(node).lookup_count > 0 || access_state(node).open.file) return;
   supersede_node(node);
   nodes_.erase(node.get_id());
+  report_node_count(nodes_.size());
 }
 
 }  // namespace sparsefs::vfs

@@ -5,6 +5,8 @@
 #include <deque>
 #include <random>
 
+#include "cache/uncached_space.h"
+
 namespace sparsefs::cache {
 namespace {
 
@@ -151,6 +153,50 @@ TEST_F(ReadAheadTest, ScanSharedByThreadsIsOneStream) {
   std::vector<ByteRange> requests = split_file(file_size_ / kMiB);
   read_regions({requests.begin() + 8, requests.end()}, 8, kMiB);
   EXPECT_LE(miss_count_, 10);
+}
+
+// The length of a record, and the distance between two.
+class StridedScanTest : public ReadAheadTest, public testing::WithParamInterface<std::pair<uint64_t, int64_t>> {};
+
+TEST_P(StridedScanTest, MissesOnlyItsFirstRecords) {
+  const auto [length, stride] = GetParam();
+  for (int64_t index = 0; index < 400; ++index) read_regions({{2 * kGiB + index * stride, length}}, 1, kMiB);
+  EXPECT_LE(miss_count_, 5 * (1 + length / kMiB));
+  EXPECT_LE(fetched_.byte_count(), 2 * read_.byte_count() + 4 * kMiB);
+}
+
+INSTANTIATE_TEST_SUITE_P(Patterns, StridedScanTest,
+                         testing::ValuesIn(std::vector<StridedScanTest::ParamType>{
+                             {4 * kKiB, 1 << 20}, {4 * kKiB, -(1 << 20)}, {kMiB, -(1 << 20)},
+                             {4 * kKiB, -4096}, {64 * kKiB, 1 << 18}, {3 * kMiB, 5 << 20}}));
+
+TEST_F(ReadAheadTest, StrideIsFollowedThroughTheRoundingToPages) {
+  constexpr uint64_t kPageSize = 4 * kKiB;
+  for (uint64_t offset = 1000; offset < file_size_ - kMiB; offset += 1'000'003) {
+    read_range({offset / kPageSize * kPageSize, (offset % kPageSize + 2000 > kPageSize ? 2 : 1) * kPageSize});
+  }
+  EXPECT_LT(miss_count_, read_.range_count() / 20);
+}
+
+TEST_F(ReadAheadTest, RandomAlignedReadsAreNoStride) {
+  for (size_t index = 0; index < 1000; ++index) read_range({generator_() % 512 * 8 * kMiB + kMiB, kMiB});
+  EXPECT_LT(get_amplification(), 1.05);
+}
+
+TEST_F(ReadAheadTest, EditsThroughAMappingFetchAboutTheirSize) {
+  is_mapped_ = true;
+  policy_.expect_mapped_edits();
+  read_regions(make_random_regions(50, kMiB, 16 * kMiB), 1, 128 * kKiB);
+  EXPECT_LT(get_amplification(), 1.3);
+}
+
+TEST(UncachedSpaceTest, ConvertsRangesInBothDirections) {
+  const UncachedSpace space(std::vector<ByteRange>{{0, 10}, {15, 5}, {30, 10}});
+  EXPECT_EQ(space.convert_range({0, 10}), (ByteRange{0, 0}));
+  EXPECT_EQ(space.convert_range({12, 20}), (ByteRange{2, 13}));
+  EXPECT_EQ(space.convert_offset(45), 20);
+  EXPECT_EQ(space.list_file_ranges({0, 17}), (std::vector<ByteRange>{{10, 5}, {20, 10}, {40, 2}}));
+  EXPECT_EQ(space.list_file_ranges({5, 1}), (std::vector<ByteRange>{{20, 1}}));
 }
 
 }  // namespace
