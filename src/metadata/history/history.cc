@@ -125,7 +125,9 @@ class SegmentReader {
     // A rename follows the sequence at which it was planned.
     etcd::Sequence end_sequence = link.sequence == 0 ? 0 : link.sequence + 1;
     for (StoredHistoryEntry& stored : segment.entries) {
-      if (stored.entry.was_head) stored.entry.end_sequence = std::exchange(end_sequence, stored.entry.head.sequence);
+      if (!stored.entry.was_head) continue;
+      if (stored.entry.end_sequence == 0) stored.entry.end_sequence = end_sequence;
+      end_sequence = stored.entry.head.sequence;
     }
     return segment;
   }

@@ -74,6 +74,7 @@ class EventReader {
     };
     std::vector<PathRevision> revisions =
         list_new_revisions(file, entry.name_sequence, segments, {*cursor, known_sequence});
+    if (revisions.size() > 1) TRY(remove_trimmed_revisions(segments, revisions));
     if (revisions.size() > 1 && events_.size() + revisions.size() > kMaxCompleteEventCount) {
       revisions = {{revisions.back().entry, revisions.back().position}};
     }
@@ -82,6 +83,23 @@ class EventReader {
       events_.push_back({path.substr(tree_.get_target().size()), revision.entry.head, revision.position});
       if (revision.previous && is_readable(*revision.previous)) events_.back().previous = revision.previous->head;
     }
+    return {};
+  }
+
+  // `sequence_` is old if the reader has been slow, and it could not open what has been trimmed since.
+  Status remove_trimmed_revisions(std::span<const HistorySegment> segments, std::vector<PathRevision>& revisions) {
+    std::map<etcd::Sequence, std::string> keys;
+    for (const HistorySegment& segment : segments) {
+      for (const StoredHistoryEntry& stored : segment.entries) keys.emplace(stored.entry.head.sequence, stored.key);
+    }
+    std::vector<etcd::Operation> gets;
+    for (const PathRevision& revision : revisions | std::views::take(revisions.size() - 1)) {
+      gets.emplace_back(etcd::Get{.key = keys.at(revision.entry.head.sequence), .count_only = true});
+    }
+    const std::vector<uint64_t> counts = TRY(etcd_.execute_in_batches(gets, contexts_.make_context())).counts;
+    const auto trimmed_count = counts.rend() - std::ranges::find(counts.rbegin(), counts.rend(), 0);
+    revisions.erase(revisions.begin(), revisions.begin() + trimmed_count);
+    if (trimmed_count > 0) revisions.front().previous.reset();
     return {};
   }
 
