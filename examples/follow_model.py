@@ -1,7 +1,7 @@
 """Keeps the tensors of a safetensors checkpoint in memory, and current: each commit costs only its changed bytes.
 
-    PYTHONPATH=python .env/bin/python examples/follow_model.py FILE
-    .env/bin/python examples/patch_tensor.py FILE b 0.5     # on any host
+PYTHONPATH=python .env/bin/python examples/follow_model.py FILE
+.env/bin/python examples/patch_tensor.py FILE b 0.5     # on any host
 """
 
 import argparse
@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import numpy
+
 import sparsefs
 
 # NumPy has no bfloat16, so such a tensor is its bits. torch.frombuffer() gives the same views with every type.
@@ -56,9 +57,9 @@ class Model:
             name: [8 + header_length + offset for offset in entry["data_offsets"]] for name, entry in header.items()
         }
         self.tensors = {
-            name: numpy.frombuffer(memoryview(self._contents)[begin:end], DTYPES.get(header[name]["dtype"], "u1")).reshape(
-                header[name]["shape"]
-            )
+            name: numpy.frombuffer(
+                memoryview(self._contents)[begin:end], DTYPES.get(header[name]["dtype"], "u1")
+            ).reshape(header[name]["shape"])
             for name, (begin, end) in self._tensor_ranges.items()
         }
         self.sequence = sequence

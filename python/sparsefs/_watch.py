@@ -67,7 +67,9 @@ class Watch:
         self._directory = _find_query_directory(target)
         self._query: dict[str, Any] = {
             "command": "watch",
-            "names": [base64.b64encode(os.fsencode(name)).decode() for name in target.relative_to(self._directory).parts],
+            "names": [
+                base64.b64encode(os.fsencode(name)).decode() for name in target.relative_to(self._directory).parts
+            ],
             "position": {} if since is None else {"since": since},
         }
         self._fetch_commits()

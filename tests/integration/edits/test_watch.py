@@ -355,7 +355,9 @@ def test_bad_input_gets_a_clear_error(testbed, tmp_path):
 
 
 def test_example_keeps_a_model_current_and_fetches_only_the_changed_tensor(testbed, tmp_path):
-    specification = importlib.util.spec_from_file_location("example", PACKAGE_DIRECTORY.parent / "examples/follow_model.py")
+    specification = importlib.util.spec_from_file_location(
+        "example", PACKAGE_DIRECTORY.parent / "examples/follow_model.py"
+    )
     example = importlib.util.module_from_spec(specification)
     specification.loader.exec_module(example)
     generator = numpy.random.default_rng()

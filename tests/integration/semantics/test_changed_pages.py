@@ -92,7 +92,9 @@ def test_pages_are_dropped_if_their_revision_is_gone(testbed, reader):
     count_fetched_bytes(reader, read_in_parts, contents)
     testbed.cluster.restart(reader.name)  # The new process has no cached tree.
     commit_deltas(testbed.remote / "model", contents, [0, 5 * MIB], 100)
-    wait_until(lambda: not testbed.cluster.run("holders", testbed.remote / "model").stdout.count("mount-2"), "the unpin")
+    wait_until(
+        lambda: not testbed.cluster.run("holders", testbed.remote / "model").stdout.count("mount-2"), "the unpin"
+    )
     testbed.cluster.run_with_config("gc", "--keep", 1)
     count_fetched_bytes(reader, read_in_parts, contents)
 

@@ -166,9 +166,12 @@ TEST_P(StridedScanTest, MissesOnlyItsFirstRecords) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Patterns, StridedScanTest,
-                         testing::ValuesIn(std::vector<StridedScanTest::ParamType>{
-                             {4 * kKiB, 1 << 20}, {4 * kKiB, -(1 << 20)}, {kMiB, -(1 << 20)},
-                             {4 * kKiB, -4096}, {64 * kKiB, 1 << 18}, {3 * kMiB, 5 << 20}}));
+                         testing::ValuesIn(std::vector<StridedScanTest::ParamType>{{4 * kKiB, 1 << 20},
+                                                                                   {4 * kKiB, -(1 << 20)},
+                                                                                   {kMiB, -(1 << 20)},
+                                                                                   {4 * kKiB, -4096},
+                                                                                   {64 * kKiB, 1 << 18},
+                                                                                   {3 * kMiB, 5 << 20}}));
 
 TEST_F(ReadAheadTest, StrideIsFollowedThroughTheRoundingToPages) {
   constexpr uint64_t kPageSize = 4 * kKiB;

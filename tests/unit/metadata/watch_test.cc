@@ -148,7 +148,8 @@ TEST(ChangeFeedTest, OverflowLeavesSlowReadersBehind) {
   const auto subscription = feed.subscribe(10);
   store.wait_for_starts();
   EXPECT_FALSE(feed.wait_for_changes(10, {}));
-  EXPECT_EQ(feed.wait_for_changes(11, {}).value_or(std::vector<MetadataChange>()).size(), ChangeFeed::kMaxChangeCount - 1);
+  EXPECT_EQ(feed.wait_for_changes(11, {}).value_or(std::vector<MetadataChange>()).size(),
+            ChangeFeed::kMaxChangeCount - 1);
 }
 
 }  // namespace
