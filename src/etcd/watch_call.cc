@@ -73,7 +73,7 @@ std::string encode_creation(const WatchRequest& request, Sequence sequence_offse
 Error run_watch_call(net::HttpClient& http, const std::string& endpoint, const WatchRequest& request,
                      const std::function<Sequence()>& get_sequence_offset, const CallContext& context) {
   const Sequence sequence_offset = get_sequence_offset();
-  const Error restore_error{ErrorCode::kConflict, "the metadata was restored during the watch"};
+  Error restore_error{ErrorCode::kConflict, "the metadata was restored during the watch"};
   if (request.after_sequence <= sequence_offset) return restore_error;
   WatchDecoder decoder(request, sequence_offset);
   const net::HttpBody progress_request =

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/buffer_reserve.h"
-#include "base/reserved_thread.h"
 #include "base/thread_start.h"
 #include "cache/host_cache.h"
 #include "fuse/crash_recovery.h"
@@ -97,7 +96,10 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
     HandoverServer handover(server, session, transfer, options, directory_lock);
     spdlog::info("mounted {}", options.mountpoint.string());
     on_ready();
+    server.pruner.start_task(std::bind_front(run_inode_pruner, std::ref(server.filesystem.get_inodes()),
+                                             session.get_descriptor(), options.mountpoint));
     handover.serve_clients(wake_source.get_token());
+    server.pruner.stop_task();
   }
   // The stop of the filesystem refuses writeback without a record of the loss.
   server.recovery_table.mark_discard_log_incomplete();
@@ -188,7 +190,6 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
                 *request_headers,
                 options.io_timeout,
                 RootAccess(processes, options.read_only)};
-  ReservedThread pruner;
   // From here on, the mount can do without every further thread.
   TRY(check_threads_started());
   TRY(barrier.start());
@@ -200,12 +201,8 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
     spdlog::warn("cannot record the filesystem's identity: {}", status.error().message);
   }
   cluster_locks.start();
-  pruner.start_task(std::bind_front(run_inode_pruner, std::ref(filesystem.get_inodes()),
-                                    kernel_session->get_descriptor(), options.mountpoint));
-  Status status = serve_requests(server, *kernel_session, transfer, options, directory_lock, takeover.has_value(),
-                                 on_ready, stop_token);
-  pruner.stop_task();  // It uses the descriptor of the session.
-  return status;
+  return serve_requests(server, *kernel_session, transfer, options, directory_lock, takeover.has_value(), on_ready,
+                        stop_token);
 }
 
 }  // namespace sparsefs::fuse

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/metrics.h"
+#include "base/reserved_thread.h"
 #include "fuse/barrier.h"
 #include "fuse/handle_table.h"
 #include "fuse/kernel_notifier.h"
@@ -34,6 +35,7 @@ struct Server {
   RecoveryTable recovery_table;
   HandleTable handles{recovery_table};
   KernelReadAhead read_ahead;
+  ReservedThread pruner;  // For run_inode_pruner().
   std::stop_source disconnect_source;  // Stopped once the kernel has closed the connection.
 };
 

@@ -170,7 +170,7 @@ Result<std::vector<WatchEvent>> PathWatcher::read_changes(etcd::Sequence sequenc
   std::vector<WatchEvent> events = TRY(EventReader(etcd_, tree_, entries, sequence, can_access, contexts.make_context())
                                            .read_events(position_ ? std::optional(position_->cursor) : std::nullopt));
   if (!events.empty()) TRY(etcd_.confirm_sequence(events.back().position, contexts.make_context()));
-  tree_.replace_entries(std::exchange(invalidation_, {}), std::move(entries));
+  tree_.replace_entries(std::exchange(invalidation_, {}), entries);
   position_ = {sequence};
   feed_sequence_ = sequence;
   if (!subscription_) subscription_ = feed_.subscribe(sequence);

@@ -112,7 +112,7 @@ Result<WatchedTree::Entries> WatchedTree::read_entries(etcd::KeyValueStore& etcd
   return std::move(reader.entries);
 }
 
-void WatchedTree::replace_entries(const Invalidation& invalidation, Entries entries) {
+void WatchedTree::replace_entries(const Invalidation& invalidation, const Entries& entries) {
   for (const std::string& path : invalidation.subtrees) {
     erase_entries(entries_.lower_bound(path), entries_.upper_bound(path));
     erase_entries(entries_.lower_bound(path + '/'), entries_.lower_bound(etcd::get_prefix_end(path + '/')));

@@ -42,7 +42,7 @@ class WatchedTree {
   // Fails with kConflict if etcd has compacted `sequence`, and with kTooLarge beyond kMaxEntryCount.
   Result<Entries> read_entries(etcd::KeyValueStore& etcd, const Invalidation& invalidation, etcd::Sequence sequence,
                                const CallContext& context) const;
-  void replace_entries(const Invalidation& invalidation, Entries entries);
+  void replace_entries(const Invalidation& invalidation, const Entries& entries);
 
  private:
   void erase_entries(Entries::iterator first, Entries::iterator last);

@@ -75,7 +75,8 @@ def test_every_encoding_survives_edits_clones_and_reads_of_any_shape(shared_clus
 
 def test_peers_share_compressed_chunks(start_cluster):
     cluster = start_cluster(meta=1, maintenance=0, mounts=3)
-    contents = publish_weights(cluster.mounts[0] / "model")
+    with cluster.open_cold_mount() as writer:
+        contents = publish_weights(writer / "model")
     counters = CounterDelta(cluster, *cluster.mounts)
     descriptors = [os.open(mount / "model", os.O_RDONLY) for mount in cluster.mounts]
     try:

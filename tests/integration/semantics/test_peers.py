@@ -33,7 +33,8 @@ def fleet():
 
 @pytest.fixture
 def contents(fleet, request):
-    return publish_file(fleet.mounts[0] / request.node.name, FILE_SIZE)
+    with fleet.open_cold_mount() as writer:  # A writer keeps its uploads, so it would not fetch them.
+        return publish_file(writer / request.node.name, FILE_SIZE)
 
 
 @pytest.fixture

@@ -199,7 +199,8 @@ def test_second_read_of_a_file_that_fits_the_disk_tier_downloads_nothing(cluster
 
 def test_hung_store_blocks_only_cold_reads(cluster, contents):
     store_names = [node["name"] for node in cluster.list_nodes("store")]
-    offsets = range(MIB, FILE_SIZE, 640 * KIB)  # More readers than fetch threads.
+    offsets = list(range(MIB, FILE_SIZE, 640 * KIB))  # More readers than fetch threads.
+    random.Random(1).shuffle(offsets)  # In their order, read-ahead would take the place of demand fetches.
     with (
         cluster.open_cold_mount() as mount,
         open(mount / "model", "rb") as file,
