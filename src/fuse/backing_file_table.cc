@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "fuse/handle_table.h"
+#include "vfs/data/pages.h"
 
 namespace sparsefs::fuse {
 namespace {
@@ -19,6 +20,11 @@ struct BackingMap {
 };
 constexpr uint64_t kBackingOpenCommand = _IOW(229, 1, BackingMap);
 constexpr uint64_t kBackingCloseCommand = _IOW(229, 2, uint32_t);
+constexpr int kCacheStatCall = 451;
+struct CacheStatistics {
+  uint64_t cached_count = 0;
+  std::array<uint64_t, 4> other_counts{};
+};
 
 }  // namespace
 
@@ -168,6 +174,16 @@ Status BackingFileTable::write_back_pages(vfs::KernelInodeId id, ByteRange range
     fdatasync(file.descriptor());
   }
   return {};
+}
+
+// FUSE_NOTIFY_RETRIEVE would also return a page whose read is running or has failed. The mount refuses a page read of
+// this file, so the count only saves that request.
+bool BackingFileTable::try_read_pages(const File& file, uint64_t offset, MutableByteSpan output) {
+  const std::array<uint64_t, 2> range{offset, output.size()};
+  CacheStatistics statistics;
+  if (syscall(kCacheStatCall, file.descriptor(), range.data(), &statistics, 0) != 0) return false;
+  const uint64_t length = vfs::round_up_to_page(offset + output.size()) - vfs::round_down_to_page(offset);
+  return statistics.cached_count * getpagesize() >= length && file.read_at(offset, output);
 }
 
 Result<File> BackingFileTable::open_file(uint64_t node_id, int flags) const {

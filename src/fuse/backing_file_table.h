@@ -52,6 +52,8 @@ class BackingFileTable final : public vfs::BackingCache {
   Status set_size(vfs::KernelInodeId id, uint64_t size) override EXCLUDES(mutex_);
   Status write_pages(vfs::KernelInodeId id, uint64_t offset, ByteSpan bytes) override;
   Status write_back_pages(vfs::KernelInodeId id, ByteRange range) override;
+  Result<File> open_pages(vfs::KernelInodeId id) override { return open_file(id, O_RDONLY); }
+  bool try_read_pages(const File& file, uint64_t offset, MutableByteSpan output) override;
 
  private:
   struct Resize {

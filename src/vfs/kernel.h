@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/call_context.h"
+#include "base/file.h"
 #include "vfs/inode/kernel_inode.h"
 
 namespace sparsefs::vfs {
@@ -24,6 +25,10 @@ class BackingCache {
   virtual Status write_pages(KernelInodeId id, uint64_t offset, ByteSpan bytes) = 0;
   // Returns once the dirty pages of `range` have reached the mount. It may take the backing inode's lock.
   virtual Status write_back_pages(KernelInodeId id, ByteRange range) = 0;
+  // The result keeps the cached pages, also after the last handle. It fails if `id` has no handle.
+  virtual Result<File> open_pages(KernelInodeId id) = 0;
+  // Fails unless all of `output`, which must end within the size, is cached. `file` comes from open_pages().
+  virtual bool try_read_pages(const File& file, uint64_t offset, MutableByteSpan output) = 0;
 };
 
 // The kernel's caches of one mount. Thread-safe.

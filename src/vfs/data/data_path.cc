@@ -49,6 +49,7 @@ Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_director
   if (handle->has_retired_generation()) kernel_cache_.invalidate_retired_pages(*handle->get_node(), kWholeFile);
   KernelInode& node = *handle->get_node();
   if (reads_page_cache(*handle)) node.get_tail_readers().add_thread(*handle, caller.thread_id);
+  if (!holds_directory_lock) page_copier_.add_handle(*handle, caller);
   const bool may_follow_clone = mappable_files_.add_handle(handle);
   if (handle->is_mappable()) TRY(direct_writer_.wait_for_extension(node, caller));
   if (handle->is_mappable() && node.get_page_cache().may_have_cached_pages()) record_cached_pages(*handle);
@@ -67,6 +68,7 @@ Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_director
 
 void DataPath::remove_handle(const FileHandle& handle) {
   prefiller_.remove_handle(handle);
+  page_copier_.remove_handle(handle);
   // An mmap() of it may have dropped every page.
   if (handle.is_mappable()) handle.get_node()->get_tail_readers().record_page_drop();
   mappable_files_.remove_handle(handle);
@@ -261,7 +263,7 @@ Result<Buffer> DataPath::read_pages(FileHandle& handle, ByteRange range, const C
   KernelInode& node = *handle.get_node();
   record_page_read(handle, range, caller);
   const std::optional<Buffer> marker = prefiller_.record_page_read(handle, range, caller.thread_id);
-  Result<Buffer> bytes = marker ? *marker : handle.get_file()->read(range, caller.stop_token);
+  Result<Buffer> bytes = marker ? *marker : page_copier_.read_pages(handle, range, caller);
   if (bytes && !handle.has_retired_generation()) {
     bytes = bytes->slice(0, std::min<uint64_t>(bytes->size(), node.get_page_cache().limit_page_read(range)));
   }

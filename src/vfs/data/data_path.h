@@ -1,5 +1,6 @@
 #pragma once
 
+#include "vfs/data/page_copier.h"
 #include "vfs/data/page_prefiller.h"
 #include "vfs/data/range_cloner.h"
 #include "vfs/data/seek.h"
@@ -102,6 +103,7 @@ class DataPath {
   AttributeOperations& attributes_;
   FileCommitter& committer_;
   PagePrefiller prefiller_;
+  PageCopier page_copier_{environment_, inodes_};
   MappableFileTable mappable_files_;
   DirectWriter direct_writer_{environment_, mappable_files_};
   RangeCloner cloner_{mappable_files_, direct_writer_};

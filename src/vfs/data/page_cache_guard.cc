@@ -99,10 +99,8 @@ Status PageCacheGuard::apply_writeback(ByteRange range, const Apply& apply) {
 }
 
 std::vector<ByteRange> PageCacheGuard::list_deferred_invalidations() {
-  std::vector<ByteRange> ranges;
   MutexLock lock(mutex_);
-  deferred_.visit(kAllOffsets, [&](ByteRange range, Covered) { ranges.push_back(range); });
-  return ranges;
+  return list_ranges(deferred_);
 }
 
 void PageCacheGuard::clear_deferred_invalidations() {
@@ -116,10 +114,8 @@ bool PageCacheGuard::may_have_cached_pages(ByteRange range) {
 }
 
 std::vector<ByteRange> PageCacheGuard::list_cached_ranges() {
-  std::vector<ByteRange> ranges;
   MutexLock lock(mutex_);
-  cached_.visit(kAllOffsets, [&](ByteRange range, Covered) { ranges.push_back(range); });
-  return ranges;
+  return list_ranges(cached_);
 }
 
 uint64_t PageCacheGuard::count_cached_bytes() {

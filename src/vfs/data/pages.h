@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "base/units.h"
+#include "base/range_map.h"
 
 namespace sparsefs::vfs {
 
@@ -15,6 +15,12 @@ inline ByteRange get_padding(uint64_t size) { return {size, round_up_to_page(siz
 inline ByteRange intersect_ranges(ByteRange first, ByteRange second) {
   const uint64_t begin = std::max(first.offset, second.offset);
   return {begin, std::max(std::min(first.end(), second.end()), begin) - begin};
+}
+
+inline std::vector<ByteRange> list_ranges(const RangeSet& set) {
+  std::vector<ByteRange> ranges;
+  set.visit({0, INT64_MAX}, [&](ByteRange range, Covered) { ranges.push_back(range); });
+  return ranges;
 }
 
 }  // namespace sparsefs::vfs

@@ -51,6 +51,7 @@ FileHandle::FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFil
   HandleSet& handles = get_node()->get_handles();
   MutexLock lock(handles.mutex_);
   handles.handles_.insert(this);
+  if (is_open_for_writing(open_flags)) ++handles.total_writer_count_;
 }
 
 FileHandle::~FileHandle() {

@@ -50,6 +50,8 @@ class HandleSet {
   bool has_active_handles() const { return active_count_ > 0; }
   // Grows with each open.
   uint64_t get_open_count() const { return open_count_; }
+  // Grows with each writable handle, before that can change the file. A handover resets it.
+  uint64_t get_total_writer_count() const { return total_writer_count_; }
   // Revoked handles are left out. `predicate` must not block.
   bool has_handle(const HandlePredicate& predicate) EXCLUDES(mutex_);
   // The thread that opened the only handle of the current generation, revoked or not. Nothing for any other count.
@@ -86,7 +88,8 @@ class HandleSet {
 
   std::atomic<size_t> active_count_ = 0;
   std::atomic<uint64_t> open_count_ = 0;
-  // These two change only under mutex_.
+  // These three change only under mutex_.
+  std::atomic<uint64_t> total_writer_count_ = 0;
   std::atomic<CacheGeneration> generation_ = 0;
   std::atomic<uint64_t> retirement_count_ = 0;
   Mutex mutex_;

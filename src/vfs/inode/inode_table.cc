@@ -9,11 +9,11 @@ namespace {
 // Fewer are read again in less time than a comparison of two revisions takes.
 constexpr uint64_t kMinKeptPageBytes = 2 * kMiB;
 
-// For a node whose last reference ends. An unlinked file and a moved append are clean without a revision of their own,
+// For an open node. An unlinked file and a moved append are clean without a revision of their own,
 // and a revoked mapping can still change pages.
 bool has_only_pages_of_head(KernelInode& node, const InodeState& state) {
   const overlay::FileState file = state.open.file->get_state();
-  return !node.is_virtual() && !node.has_unknown_kernel_size() && !file.is_dirty && !file.is_unlinked &&
+  return !node.has_unknown_kernel_size() && !file.is_dirty && !file.is_unlinked &&
          file.size == state.inode.head.revision.size &&
          !node.get_handles().may_have_revoked_mapping(node.get_handles().get_generation());
 }
@@ -237,7 +237,8 @@ void InodeTable::remove_reference(KernelInode& node) {
   }
   if (state.open.file->get_state().is_dirty) node.has_stale_kernel_cache_ = true;
   state.page_head.reset();
-  if (node.get_page_cache().count_cached_bytes() >= kMinKeptPageBytes && has_only_pages_of_head(node, state)) {
+  if (!node.is_virtual() && node.get_page_cache().count_cached_bytes() >= kMinKeptPageBytes &&
+      has_only_pages_of_head(node, state)) {
     state.page_head = state.inode.head;
   }
   std::exchange(state.open, {}).file->abandon();
@@ -246,6 +247,12 @@ void InodeTable::remove_reference(KernelInode& node) {
     *table_.index.get_names().find_binding(name) = {table_.index.find_node(node.get_id())};
   table_.node_closed.notify_all();
   table_.index.remove_if_unused(node);
+}
+
+std::optional<Inode> InodeTable::find_inode_of_pages(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  const InodeState& state = table_.access_state(node);
+  return state.open.file && has_only_pages_of_head(node, state) ? std::optional(state.inode) : std::nullopt;
 }
 
 std::optional<metadata::Head> InodeTable::take_page_head(KernelInode& node) {

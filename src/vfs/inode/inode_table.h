@@ -76,6 +76,8 @@ class InodeTable {
   bool try_replace_base(const KernelInodePointer& node, const metadata::PinnedInode& base,
                         const HandlePredicate& keeps_revision, const FileFactory& create_file) EXCLUDES(table_.mutex);
   void remove_reference(KernelInode& node) EXCLUDES(table_.mutex);
+  // Returns the inode if the node is open, and its file and pages have the bytes of that head.
+  std::optional<Inode> find_inode_of_pages(KernelInode& node) EXCLUDES(table_.mutex);
   // Returns and resets InodeState::page_head.
   std::optional<metadata::Head> take_page_head(KernelInode& node) EXCLUDES(table_.mutex);
   // Returns false if the node still has references, and no active handle, at `deadline`.

@@ -49,9 +49,7 @@ std::optional<std::vector<ByteRange>> find_changed_pages(const Environment& envi
   if (const auto [smaller, larger] = std::minmax(previous.revision.size, inode.head.revision.size); smaller < larger) {
     pages.assign({larger, kWholeFile.end() - larger}, {});
   }
-  std::vector<ByteRange> page_ranges;
-  pages.visit(kWholeFile, [&](ByteRange range, Covered) { page_ranges.push_back(range); });
-  return page_ranges;
+  return list_ranges(pages);
 }
 
 void drop_outdated_pages(const Environment& environment, InodeTable& inodes, KernelInode& node,

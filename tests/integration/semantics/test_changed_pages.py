@@ -1,5 +1,6 @@
 """An open of a new revision drops only the cached pages that differ."""
 
+import contextlib
 import mmap
 import os
 import random
@@ -10,6 +11,7 @@ import sparsefs
 from harness.cluster import wait_until
 from support.edits import write_at
 from support.file_model import (
+    HAS_BACKING_MOUNT,
     MIB,
     Mapping,
     assert_same_bytes,
@@ -203,6 +205,76 @@ def test_open_handle_keeps_its_revision_and_the_next_open_gets_the_change(testbe
         commit_deltas(testbed.remote / "model", contents, [5 * MIB], 100)
         assert count_fetched_bytes(reader, read_in_parts, previous_contents) == 0
     assert count_fetched_bytes(reader, read_in_parts, contents) < MIB
+
+
+def map_file(path):
+    with open(path, "rb") as file:
+        return Mapping(file.fileno(), os.fstat(file.fileno()).st_size, mmap.MAP_PRIVATE, mmap.PROT_READ)
+
+
+requires_backing_mount = pytest.mark.skipif(not HAS_BACKING_MOUNT, reason="pages are copied through a backing mount")
+
+
+@requires_backing_mount
+@pytest.mark.parametrize("is_renamed", [False, True])
+@pytest.mark.parametrize("keeps_old_mapping", [False, True])
+def test_new_mapping_beside_an_old_one_downloads_only_the_change(testbed, is_renamed, keeps_old_mapping):
+    testbed.use_private_mount(SMALL_CACHE)
+    contents = bytearray(testbed.publish_file(size=96 * MIB + 5))
+    mapping = map_file(testbed.local / "model")
+    assert_same_bytes(mapping.load(), contents)
+    for offsets in ([0, 50 * MIB + 1], [len(contents)], [7 * MIB]):
+        old_mapping, old_contents = mapping, bytes(contents)
+        if is_renamed:
+            sparsefs.clone(testbed.remote / "model", testbed.remote / "next")
+        commit_deltas(testbed.remote / ("next" if is_renamed else "model"), contents, offsets, MIB)
+        if is_renamed:
+            (testbed.remote / "next").rename(testbed.remote / "model")
+        fetched_bytes = testbed.local.get_fetched_bytes()
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(old_mapping)
+            mapping = map_file(testbed.local / "model")
+            if not keeps_old_mapping:
+                stack.close()
+            assert_same_bytes(mapping.load(), contents)
+            if keeps_old_mapping:
+                assert_same_bytes(old_mapping.load(), old_contents)
+        assert testbed.local.get_fetched_bytes() - fetched_bytes < (len(offsets) + 1) * MIB
+    with mapping:
+        assert testbed.local.get_counter("page_cache_copied_bytes") > 2 * len(contents)
+
+
+@requires_backing_mount
+@pytest.mark.parametrize("change", ["write old", "write new", "evict old", "move old", "hand over"])
+def test_copied_pages_are_right_if_either_file_changes_meanwhile(testbed, change):
+    testbed.use_private_mount(SMALL_CACHE)
+    (testbed.remote / "model").touch()
+    testbed.cluster.run("policy", "set", testbed.remote.directory, "visibility=open")
+    contents = bytearray(testbed.publish_file(size=32 * MIB))
+    path = testbed.local / "model"
+    with open(path, "rb") as old_file:
+        assert_same_bytes(old_file.read(), contents)
+        sparsefs.clone(testbed.remote / "model", testbed.remote / "next")
+        commit_deltas(testbed.remote / "next", contents, [MIB], 100)
+        (testbed.remote / "model").rename(testbed.remote / "old")
+        (testbed.remote / "next").rename(testbed.remote / "model")
+        with open(path, "rb") as file:
+            assert_same_bytes(file.read(4 * MIB), contents[: 4 * MIB])
+            assert testbed.local.get_counter("page_cache_copied_bytes") > 0
+            if change == "write old":
+                write_at(testbed.local / "old", 20 * MIB, b"old")
+                os.pread(old_file.fileno(), MIB, 20 * MIB)
+            elif change == "write new":
+                commit_deltas(path, contents, [20 * MIB], 100)
+            elif change == "evict old":
+                drop_cached_pages(old_file.fileno(), 20 * MIB + 8192, 3 * MIB)
+            elif change == "move old":
+                write_at(testbed.remote / "old", 20 * MIB, b"old")
+                old_file.close()
+                (testbed.local / "old").read_bytes()
+            else:
+                testbed.cluster.restart(testbed.local.name)
+            assert_same_bytes(file.read(), contents[4 * MIB :])
 
 
 def test_open_needs_no_store(testbed, reader):

@@ -104,7 +104,8 @@ def test_hosts_that_read_different_ranges_exchange_no_blocks(fleet, contents, de
 def test_failed_tracker_and_source_is_skipped(signal_number):
     with start_fleet(HOST_COUNT + 1) as cluster, contextlib.ExitStack() as stack:
         tracker, *readers = cluster.mounts
-        contents = publish_file(tracker / "file", FILE_SIZE)
+        with cluster.open_cold_mount() as writer:
+            contents = publish_file(writer / "file", FILE_SIZE)
         (tracker / "file").read_bytes()
         descriptors = [stack.enter_context(open(mount / "file", "rb")).fileno() for mount in readers]
         counters = CounterDelta(cluster, *readers)
