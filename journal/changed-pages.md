@@ -39,7 +39,3 @@ After each copy, both nodes must still have their revision and must have had no 
 ## Not done
 
 A file that is renamed over one that is neither open nor mapped starts with no pages, because the kernel frees the old inode at the lookup. A read-only mount has no backing mount, so it copies none.
-
-## Measurements
-
-FIGURES

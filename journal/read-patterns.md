@@ -25,7 +25,3 @@ For a writable mapping the first is now a quarter of the run, until that is long
 An uploaded chunk left the staging area and entered no cache. A copy into the block cache would cost every write a pass over its bytes, and a write to the disk tier more.
 `WrittenChunkCache` keeps references to the writer's buffers instead, and frees the oldest beyond `cache.memory_size`. A chunk that uses less than half of the buffers that it would keep
 is copied. Older writes come from the store.
-
-## Measurements
-
-FIGURES

@@ -43,7 +43,3 @@ would be known to be complete. The cost is about 100 bytes per watching mount fo
 
 The history has only a lower bound for the rename of a file that was itself replaced. If the watch of a *directory* loses its state, and a path was replaced meanwhile,
 that path's first event is a full read. A file that is created and removed between two reads has no event.
-
-## Measurements
-
-FIGURES

@@ -1,6 +1,7 @@
 #include "cache/read_ahead.h"
 
 #include <bit>
+#include <ranges>
 
 #include "format/chunk.h"
 
@@ -14,6 +15,7 @@ constexpr uint64_t kWindowGrowthFactor = 4;
 constexpr uint64_t kMaxDeltaLength = 16 * kMiB;
 // Page faults announce no length, so an edit through a mapping reads ahead this part of what it has read.
 constexpr uint64_t kEditWindowDivisor = 4;
+constexpr size_t kEditHistoryLength = 4;
 // Smaller requests cannot amortize a round trip, so their streams read ahead from the start, up to kSmallWindow.
 constexpr uint64_t kLargeRequestLength = 512 * kKiB;
 constexpr uint64_t kSmallWindow = 1 * kMiB;
@@ -25,7 +27,7 @@ constexpr uint64_t kMappedTolerance = 2 * kMiB;
 ReadAheadPolicy::Decision ReadAheadPolicy::record_read(ByteRange request, uint64_t file_size, bool is_mapped) {
   ++request_count_;
   read_bytes_ += request.length;
-  std::vector<ByteRange> stride_ranges = strides_.record_read(request, file_size, !unread_.overlaps(request));
+  const bool was_read_ahead = unread_.overlaps(request);
   unread_.erase(request);
   if (unread_.range_count() > kMaxRangeCount) unread_ = {};
   if (mapped_ranges_.range_count() > kMaxRangeCount) mapped_ranges_ = {};
@@ -38,7 +40,11 @@ ReadAheadPolicy::Decision ReadAheadPolicy::record_read(ByteRange request, uint64
   ++stream.request_count;
   stream.last_request_index = request_count_;
   if (const auto call = call_ends_.extract(request.offset)) stream.call_end = call.mapped();
-  Decision decision{.prefetch_ranges = std::move(stride_ranges),
+  // A stream accepts the jumps of threads that share it, and so also those of a strided scan.
+  const bool is_sparse = 2 * stream.read_bytes < stream.end - stream.start;
+  auto stride_ranges = strides_.record_read(request, file_size, !was_read_ahead || is_sparse);
+  stream.is_strided = is_sparse && (stream.is_strided || stride_ranges);
+  Decision decision{.prefetch_ranges = std::move(stride_ranges).value_or(std::vector<ByteRange>()),
                     .is_bulk = is_mapped || stream.read_bytes > format::kBlockSize};
 
   const uint64_t end =
@@ -106,9 +112,12 @@ ReadAheadPolicy::Stream& ReadAheadPolicy::find_or_create_stream(ByteRange reques
 }
 
 uint64_t ReadAheadPolicy::compute_window(const Stream& stream, ByteRange request, bool is_mapped) const {
+  if (stream.is_strided) return 0;
   const uint64_t excess_length = stream.read_bytes - std::min(stream.read_bytes, kMaxDeltaLength);
   if (is_mapped && expects_mapped_edits_) {
-    return std::min(std::max(stream.read_bytes / kEditWindowDivisor, excess_length), max_window_);
+    const uint64_t length = stream.request_count > 1 ? predict_edit_length(stream) : 0;
+    const uint64_t remainder = length - std::min(length, stream.read_bytes);
+    return std::min(std::max({stream.read_bytes / kEditWindowDivisor, remainder, excess_length}), max_window_);
   }
   const bool is_whole_file_scan = stream.start == 0 && streams_.size() <= 4;
   if (is_whole_file_scan || (is_mapped && stream.request_count > 1)) {
@@ -117,6 +126,17 @@ uint64_t ReadAheadPolicy::compute_window(const Stream& stream, ByteRange request
   const bool has_small_requests = stream.request_count > 1 && request.length < kLargeRequestLength &&
                                   stream.read_bytes < stream.request_count * kLargeRequestLength / 2;
   return std::clamp(excess_length, has_small_requests ? std::min(stream.read_bytes, kSmallWindow) : 0, max_window_);
+}
+
+// The shortest of the latest other runs of faults, or 0 if there are too few.
+uint64_t ReadAheadPolicy::predict_edit_length(const Stream& stream) const {
+  std::vector<std::pair<uint64_t, uint64_t>> runs;
+  for (const Stream& other : streams_) {
+    if (&other != &stream && other.request_count > 1) runs.emplace_back(other.last_request_index, other.read_bytes);
+  }
+  if (runs.size() < 2) return 0;
+  std::ranges::sort(runs, std::greater());
+  return std::min(std::ranges::min(runs | std::views::take(kEditHistoryLength) | std::views::values), kMaxDeltaLength);
 }
 
 // Divides the window among the streams that have read ahead and are still being read.

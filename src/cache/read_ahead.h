@@ -36,7 +36,8 @@ class ReadAheadPolicy {
     uint64_t read_bytes = 0;
     uint64_t request_count = 0;
     uint64_t last_request_index = 0;
-    bool is_repeat = false;  // It reads `mapped_ranges_` again, so the page cache has lost them.
+    bool is_repeat = false;   // It reads `mapped_ranges_` again, so the page cache has lost them.
+    bool is_strided = false;  // It skips most bytes, and `strides_` reads ahead in its place.
   };
 
   Stream& find_or_create_stream(ByteRange request, bool is_mapped);
@@ -44,6 +45,7 @@ class ReadAheadPolicy {
   uint64_t find_call_end(const Stream& stream, uint64_t file_size) const;
   uint64_t find_window_end(const Stream& stream, ByteRange request, uint64_t file_size, bool is_mapped) const;
   uint64_t compute_window(const Stream& stream, ByteRange request, bool is_mapped) const;
+  uint64_t predict_edit_length(const Stream& stream) const;
   uint64_t compute_fair_share() const;
 
   const uint64_t max_window_;

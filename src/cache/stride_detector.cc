@@ -38,10 +38,11 @@ void append_pieces(std::vector<ByteRange>& ranges, ByteRange range, bool is_back
 
 }  // namespace
 
-std::vector<ByteRange> StrideDetector::record_read(ByteRange request, uint64_t file_size, bool may_start_scan) {
+std::optional<std::vector<ByteRange>> StrideDetector::record_read(ByteRange request, uint64_t file_size,
+                                                                  bool may_start_scan) {
   if (const auto record = std::ranges::find(records_, request.offset, &ByteRange::end); record != records_.end()) {
     record->length += request.length;
-    return {};
+    return std::nullopt;
   }
   const auto offset = static_cast<int64_t>(request.offset);
   Scan* scan = continue_scan(offset);
@@ -49,7 +50,7 @@ std::vector<ByteRange> StrideDetector::record_read(ByteRange request, uint64_t f
   if (records_.size() == kMaxRecordCount) records_.erase(records_.begin());
   records_.push_back(request);
   ++record_count_;
-  if (scan == nullptr) return {};
+  if (scan == nullptr) return std::nullopt;
   scan->last_record_index = record_count_;
   scan->record_length = std::max(scan->record_length, request.length);
   return plan_prefetch(*scan, file_size);

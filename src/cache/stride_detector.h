@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/units.h"
@@ -12,9 +13,9 @@ class StrideDetector {
  public:
   explicit StrideDetector(uint64_t max_window) : max_window_(max_window) {}
 
-  // Returns the ranges to read ahead, in the order of their use. Without `may_start_scan`, `request` can only continue
-  // one.
-  std::vector<ByteRange> record_read(ByteRange request, uint64_t file_size, bool may_start_scan);
+  // Returns the ranges to read ahead, in the order of their use, or nothing unless `request` starts a record of a scan.
+  // Without `may_start_scan`, it can only continue one.
+  std::optional<std::vector<ByteRange>> record_read(ByteRange request, uint64_t file_size, bool may_start_scan);
 
  private:
   struct Scan {

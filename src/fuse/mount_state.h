@@ -9,7 +9,7 @@ namespace sparsefs::fuse {
 // Counts the compatible changes of MountState since kStateVersion last changed. One is a new field, whose default suits
 // a mount of the previous release, or a new last enumerator. Any other change of a field's name, type, order or meaning
 // needs a new kStateVersion, and so a cold restart of every mount. tests/unit/fuse/mount_state_test.cc checks both.
-inline constexpr uint32_t kStateRevision = 1;
+inline constexpr uint32_t kStateRevision = 2;
 
 // Everything that a handover passes to the next process, apart from descriptors. It has only values.
 struct MountState {

@@ -181,6 +181,22 @@ TEST_F(ReadAheadTest, StrideIsFollowedThroughTheRoundingToPages) {
   EXPECT_LT(miss_count_, read_.range_count() / 20);
 }
 
+TEST_F(ReadAheadTest, StridedScanFromTheStartIsNoWholeFileScan) {
+  for (uint64_t offset = 0; offset < file_size_; offset += 4 * kMiB) read_range({offset, kMiB});
+  EXPECT_LT(miss_count_, 8);
+  EXPECT_LT(get_amplification(), 1.1);
+}
+
+TEST_F(ReadAheadTest, EditThroughAMappingIsExpectedToBeAsLongAsTheLastOnes) {
+  is_mapped_ = true;
+  policy_.expect_mapped_edits();
+  read_regions(make_random_regions(2, 8 * kMiB, 8 * kMiB), 1, 128 * kKiB);
+  const uint64_t fetched_bytes = fetched_.byte_count();
+  read_regions(make_random_regions(1, 256 * kKiB, 256 * kKiB), 1, 128 * kKiB);
+  EXPECT_GT(fetched_.byte_count() - fetched_bytes, 6 * kMiB);
+  EXPECT_LE(fetched_.byte_count() - fetched_bytes, 8 * kMiB);
+}
+
 TEST_F(ReadAheadTest, RandomAlignedReadsAreNoStride) {
   for (size_t index = 0; index < 1000; ++index) read_range({generator_() % 512 * 8 * kMiB + kMiB, kMiB});
   EXPECT_LT(get_amplification(), 1.05);
