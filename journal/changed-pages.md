@@ -21,6 +21,9 @@ An open needed no store before. It now waits for the trees for at most 2 s and 0
 With one mount, the kernel drops every page when a reply changes the size. A store notification raises it and drops nothing, so growth keeps the pages. Nothing
 does that for a shrink, short of `FUSE_EXPLICIT_INVAL_DATA`, on whose absence other code relies. A backing mount keeps its pages in both cases.
 
+A lock call cannot move a file with cached pages to a later head, since a reader may have used them. It gives `ESTALE`, and relies on the reopen to drop the pages. An independent
+test found that a contended lock loop could now fail for ever. So a file that this host has ever locked keeps no pages across revisions.
+
 ## Read-ahead undoes the gain
 
 The kernel then asks only for the changed pages. But read-ahead would fetch four times each run of faults, the rest of a large `read`, and the prefill's 32 MiB, all of which

@@ -4,6 +4,7 @@ namespace sparsefs::cache {
 
 void WrittenChunkCache::add_chunk(const format::ChunkRef& chunk, BufferList data, uint64_t memory_size) {
   constexpr uint64_t kEntryOverhead = 4 * kKiB;
+  constexpr Duration kMinRetention{1000};
   if (memory_size > 2 * data.size()) {
     Buffer copy = Buffer::allocate(data.size());
     data.copy_to(0, copy.span());
@@ -13,12 +14,15 @@ void WrittenChunkCache::add_chunk(const format::ChunkRef& chunk, BufferList data
   memory_size = std::max(memory_size, kEntryOverhead);
   std::vector<std::shared_ptr<const BufferList>> evicted;  // Freed after the lock is released.
   const MutexLock lock(mutex_);
-  if (!chunks_.try_emplace(chunk, std::make_shared<BufferList>(std::move(data))).second) return;
-  memory_sizes_.emplace_back(chunk, memory_size);
-  for (memory_size_ += memory_size; memory_size_ > max_memory_size_; memory_sizes_.pop_front()) {
-    evicted.push_back(std::move(chunks_.extract(memory_sizes_.front().first).mapped()));
-    memory_size_ -= memory_sizes_.front().second;
+  const auto now = SteadyClock::now();
+  for (; memory_size_ + memory_size > max_memory_size_; entries_.pop_front()) {
+    if (entries_.empty() || now - entries_.front().time < kMinRetention) return;
+    evicted.push_back(std::move(chunks_.extract(entries_.front().chunk).mapped()));
+    memory_size_ -= entries_.front().memory_size;
   }
+  if (!chunks_.try_emplace(chunk, std::make_shared<BufferList>(std::move(data))).second) return;
+  entries_.push_back({chunk, memory_size, now});
+  memory_size_ += memory_size;
 }
 
 std::shared_ptr<const BufferList> WrittenChunkCache::find_chunk(const format::ChunkRef& chunk) {

@@ -5,6 +5,7 @@ namespace sparsefs::vfs {
 void InodeLockTable::record_lock_request(KernelInode& node) {
   MutexLock lock(table_.mutex);
   table_.access_state(node).open.has_lock_requests = true;
+  table_.access_state(node).has_had_lock_request = true;
 }
 
 void InodeLockTable::record_lock_grant(KernelInode& node, const std::optional<Inode>& inode,

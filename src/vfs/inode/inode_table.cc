@@ -237,8 +237,8 @@ void InodeTable::remove_reference(KernelInode& node) {
   }
   if (state.open.file->get_state().is_dirty) node.has_stale_kernel_cache_ = true;
   state.page_head.reset();
-  if (!node.is_virtual() && node.get_page_cache().count_cached_bytes() >= kMinKeptPageBytes &&
-      has_only_pages_of_head(node, state)) {
+  if (!node.is_virtual() && !state.has_had_lock_request &&
+      node.get_page_cache().count_cached_bytes() >= kMinKeptPageBytes && has_only_pages_of_head(node, state)) {
     state.page_head = state.inode.head;
   }
   std::exchange(state.open, {}).file->abandon();

@@ -130,6 +130,8 @@ struct InodeState {
   // If set, every page that the kernel has holds the bytes of this revision. It is set by the last close, and ends with
   // the next open, before that can read or change a page.
   std::optional<metadata::Head> page_head;
+  // A lock call cannot move a node with cached pages to the head, and the reopen after its ESTALE must drop them.
+  bool has_had_lock_request = false;
 };
 
 // A file has one current kernel inode, which follows its head while it is closed. Another one is superseded: lookups

@@ -1,6 +1,7 @@
 """An open of a new revision drops only the cached pages that differ."""
 
 import contextlib
+import fcntl
 import mmap
 import os
 import random
@@ -205,6 +206,16 @@ def test_open_handle_keeps_its_revision_and_the_next_open_gets_the_change(testbe
         commit_deltas(testbed.remote / "model", contents, [5 * MIB], 100)
         assert count_fetched_bytes(reader, read_in_parts, previous_contents) == 0
     assert count_fetched_bytes(reader, read_in_parts, contents) < MIB
+
+
+def test_lock_loop_succeeds_although_the_head_moves_before_each_open_and_each_lock(testbed, reader):
+    contents = bytearray(testbed.publish_file(size=8 * MIB))
+    for index in range(3):
+        with open(reader / "model", "rb") as file:
+            commit_deltas(testbed.remote / "model", contents, [index * MIB], 100)
+            fcntl.flock(file, fcntl.LOCK_SH)
+            assert_same_bytes(file.read(), contents)
+        commit_deltas(testbed.remote / "model", contents, [5 * MIB], 100)
 
 
 def map_file(path):
