@@ -42,3 +42,12 @@ After each copy, both nodes must still have their revision and must have had no 
 ## Not done
 
 A file that is renamed over one that is neither open nor mapped starts with no pages, because the kernel frees the old inode at the lookup. A read-only mount has no backing mount, so it copies none.
+
+## Measurements
+
+`python -m bench read-patterns --parts changes`: 512 MiB, no disk tier, one run. Bytes that a second scan downloads:
+
+| After | Release 0.4.0 | Now |
+|---|---|---|
+| An edit of 4 bytes | 513 MiB | 72 KiB |
+| Eight deltas of 2 MiB | 514 MiB | 16.6 MiB |

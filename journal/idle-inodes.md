@@ -17,3 +17,8 @@ The kernel caches no name, so a dentry saves no request. All that an idle inode 
 not fetched for 5 s, beyond the newest 4,096. Of the files with at most 1 MiB of pages it keeps 100,000. A larger file stays, at 0.2% of its pages or less.
 
 A walk still holds what it has seen in the last 10 s. Before Linux 6.18, a mount that is not root has no bound.
+
+## Measurements
+
+Four walks over 5,000 new empty files each. The mount's anonymous memory 20 s later, over that after the first walk: 2,037 bytes a file with release 0.4.0, and none now (27 MiB both times).
+The path for older kernels was not run.
