@@ -9,10 +9,11 @@ constexpr int kMaxNodeFailures = 6;
 constexpr int kMaxTransportFailures = 2;  // The first may be a pooled connection to a process that has restarted.
 constexpr int kMaxTimeoutDoublings = 3;
 // A request this old starts a ping, unless its age is typical: an overloaded fleet would otherwise ping for each one.
-constexpr Duration kProbeAge = 400ms;
+constexpr Duration kProbeAge = 200ms;
 // Without a hedge token, a straggler at a node that is otherwise healthy is hedged only this long after its threshold.
 constexpr Duration kLoneStragglerDelay = 2s;
-constexpr Duration kSmallGetHedgeDelay = 500ms;
+constexpr Duration kLoneGetHedgeDelay = 500ms;
+constexpr Duration kStallDelay = 200ms;  // TCP takes this long to replace a lost packet.
 
 // The latency of these depends on the work that the node finds, so it says nothing about the node.
 bool is_long_operation(Operation operation) {
@@ -35,12 +36,14 @@ RequestId RequestPolicy::add_request(const Request& request) {
 void RequestPolicy::begin_attempt(TrackedRequest& request) {
   request.retry_time.reset();
   request.attempt_start = clock_.now();
+  request.drain_time = Deadline::max();
   request.attempt_deadline = compute_attempt_deadline(request);
 }
 
 void RequestPolicy::postpone_attempt(RequestId id, SteadyClock::time_point time) {
   TrackedRequest& request = requests_[id];
   const SteadyClock::duration delay = time - request.attempt_start;
+  if (delay > 0s) request.drain_time = Deadline::max();
   request.first_start += delay;
   request.attempt_start += delay;
   request.attempt_deadline += delay;
@@ -55,18 +58,25 @@ Deadline RequestPolicy::compute_attempt_deadline(const TrackedRequest& request) 
 RequestPolicy::Action RequestPolicy::poll_request(RequestId id) {
   TrackedRequest& request = requests_[id];
   Action action;
+  const NodeCondition condition = health_.get_condition(request.node);
+  if (request.operation == Operation::kPut)
+    request.drain_time = std::min(request.drain_time, health_.estimate_drain_time());
   if (request.retry_time && *request.retry_time <= clock_.now()) {
     action.sends_attempt = true;
     begin_attempt(request);
   }
   if (!request.retry_time && !request.has_timed_out) {
     // Resending a request that waits in a live node's queue would only add to the overload.
-    if (health_.get_condition(request.node).is_busy) request.attempt_deadline = compute_attempt_deadline(request);
+    if (condition.is_busy) request.attempt_deadline = compute_attempt_deadline(request);
     const Deadline deadline = std::min(request.attempt_deadline, request.attempt_start + kMaxAttemptTimeout);
     action.cancels_attempt = request.has_timed_out = clock_.now() >= deadline;
+    if (request.attempt_start < condition.reconnection_time && !request.has_restarted) {
+      action.cancels_attempt = request.is_restarting = request.has_restarted = true;
+    }
   }
-  if (!request.was_suspect_at_start && health_.get_condition(request.node).is_listed) request.needs_hedge = true;
+  if (!request.was_suspect_at_start && condition.is_listed) request.needs_hedge = true;
   evaluate_latency(request, action);
+  action.has_slow_node = request.needs_hedge || request.is_straggler || request.has_outlasted_uploads;
   action.next_poll_time = std::min(action.next_poll_time, request.retry_time.value_or(Deadline::max()));
   return action;
 }
@@ -78,6 +88,11 @@ void RequestPolicy::record_success(RequestId id, SteadyClock::time_point reply_t
 
 void RequestPolicy::record_failure(RequestId id, ErrorCode code, ReplySource source) {
   TrackedRequest& request = requests_[id];
+  if (std::exchange(request.is_restarting, false) && source == ReplySource::kTransport && !request.has_timed_out) {
+    request.retry_time = request.first_start = clock_.now();
+    request.is_straggler = request.has_stalled = request.has_outlasted_uploads = request.needs_hedge = false;
+    return;
+  }
   if (code == ErrorCode::kUnavailable && !request.has_timed_out && schedule_retry(request, source)) return;
   request.state = State::kFailed;
   request.error_code = code;
@@ -116,10 +131,34 @@ bool RequestPolicy::schedule_retry(TrackedRequest& request, ReplySource source) 
   return true;
 }
 
+// A larger request counts too: the last data fragment of a chunk is shorter, and may be alone in its class.
 bool RequestPolicy::has_succeeded_in_class(const RequestClass& request_class) const {
   return std::ranges::any_of(requests_, [&](const TrackedRequest& request) {
-    return request.state == State::kSucceeded && request.request_class == request_class;
+    RequestClass other = request.request_class;
+    if (request_class.size_exponent >= 0)
+      other.size_exponent = std::min(other.size_exponent, request_class.size_exponent);
+    return request.state == State::kSucceeded && other == request_class;
   });
+}
+
+// A disk can hang while its node answers pings. Such a node completes nothing, whereas an overloaded one is only late.
+bool RequestPolicy::detect_stall(const TrackedRequest& request, bool is_comparable) const {
+  const bool is_get = request.operation == Operation::kGet;
+  if (!is_get && request.operation != Operation::kPut) return false;
+  if (!health_.has_stalled(request.node, request.request_class, request.first_start)) return false;
+  const SteadyClock::duration excess =
+      clock_.now() - request.first_start - health_.get_straggler_threshold(request.request_class, {});
+  if (is_comparable) return excess > kStallDelay;
+  return is_get && excess > kLoneGetHedgeDelay && health_.has_fast_ping(request.node, request.first_start);
+}
+
+// Most of a put's usual latency is spent in sharing this client's link. Once that is idle, the node is the delay.
+bool RequestPolicy::outlasts_uploads(const TrackedRequest& request) const {
+  const SteadyClock::time_point now = clock_.now();
+  if (now - kStallDelay <= request.drain_time || health_.get_condition(request.node).is_busy) return false;
+  const SteadyClock::duration usual_latency = health_.get_straggler_threshold(request.request_class, {}) / 3;
+  return now - request.first_start > usual_latency + kStallDelay &&
+         health_.estimate_drain_time() - now < usual_latency / 2;
 }
 
 // Consumes a token if the answer depends on one.
@@ -128,11 +167,13 @@ bool RequestPolicy::should_hedge(const TrackedRequest& request, SteadyClock::dur
   const SteadyClock::duration age = clock_.now() - request.first_start;
   // A lone read has nothing to be compared with, but hedging one block is cheap even if it is in vain.
   const bool is_small_get = request.operation == Operation::kGet && request.request_class.size_exponent == 0;
-  if (is_small_get && age > threshold + kSmallGetHedgeDelay) return true;
+  if (is_small_get && age > threshold + kLoneGetHedgeDelay) return true;
   if (request.is_straggler && age > 2 * threshold + kLoneStragglerDelay) return true;
-  if ((is_comparable && condition.is_down) || (age >= threshold && condition.is_suspect)) {
+  const bool is_late = age >= threshold || (!request.was_suspect_at_start && clock_.now() > request.drain_time);
+  if (request.has_stalled || (is_comparable && condition.is_down) || (is_late && condition.is_suspect)) {
     return request.was_suspect_at_start || condition.is_unresponsive || health_.try_consume_failover_token();
   }
+  if (request.has_outlasted_uploads && health_.try_consume_spare_token()) return true;
   return request.is_straggler && health_.try_consume_hedge_token();
 }
 
@@ -153,7 +194,16 @@ void RequestPolicy::evaluate_latency(TrackedRequest& request, Action& action) {
                              has_succeeded_in_class(request.request_class);
   if (age >= threshold && is_comparable && !request.is_straggler && !is_long_operation(request.operation)) {
     request.is_straggler = true;
-    health_.record_straggler(request.node, active_node_count_);
+    if (!request.has_outlasted_uploads) health_.record_straggler(request.node, active_node_count_);
+  }
+  if (!request.has_stalled && detect_stall(request, is_comparable)) {
+    request.has_stalled = true;
+    health_.record_straggler(request.node, active_node_count_, /*has_stalled=*/true);
+  }
+  if (is_comparable && !request.has_outlasted_uploads && outlasts_uploads(request)) {
+    request.has_outlasted_uploads = true;
+    const bool has_stalled = health_.has_stalled(request.node, request.request_class, request.first_start);
+    if (!request.is_straggler) health_.record_straggler(request.node, active_node_count_, has_stalled);
   }
   request.needs_hedge = request.needs_hedge || should_hedge(request, threshold, is_comparable);
 }
