@@ -21,6 +21,7 @@ MODULES = {
     "cold-reads": "time_cold_reads",
     "distribution": "time_distribution",
     "read-modify-write": "time_read_modify_write",
+    "read-patterns": "time_read_patterns",
     "model-loading": "time_model_loading",
     "host": "time_host",
     "monitor": "monitor_machine",

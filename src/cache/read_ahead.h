@@ -4,11 +4,12 @@
 #include <vector>
 
 #include "base/range_map.h"
+#include "cache/stride_detector.h"
 
 namespace sparsefs::cache {
 
-// Detects the sequential streams in the reads of one file and decides what to read ahead. Does no I/O; not
-// thread-safe. journal/read-ahead.md explains the thresholds.
+// Detects the sequential streams and the strided scans in the reads of one file and decides what to read ahead. Does no
+// I/O; not thread-safe. journal/read-ahead.md explains the thresholds.
 class ReadAheadPolicy {
  public:
   struct Decision {
@@ -16,10 +17,12 @@ class ReadAheadPolicy {
     bool is_bulk = false;  // False for an isolated small read, for which latency matters most.
   };
 
-  explicit ReadAheadPolicy(uint64_t max_window) : max_window_(max_window) {}
+  explicit ReadAheadPolicy(uint64_t max_window) : max_window_(max_window), strides_(max_window) {}
 
   // `is_mapped` means that the request may come from a page fault.
   Decision record_read(ByteRange request, uint64_t file_size, bool is_mapped);
+  // A mapping may be that of an edit, whose runs of faults end like deltas.
+  void expect_mapped_edits() { expects_mapped_edits_ = true; }
   // The next request at `range.offset` belongs to a call that reads all of `range`.
   void announce_read(ByteRange range);
   bool is_read_ahead(ByteRange range) const { return unread_.overlaps(range); }
@@ -33,7 +36,8 @@ class ReadAheadPolicy {
     uint64_t read_bytes = 0;
     uint64_t request_count = 0;
     uint64_t last_request_index = 0;
-    bool is_repeat = false;  // It reads `mapped_ranges_` again, so the page cache has lost them.
+    bool is_repeat = false;   // It reads `mapped_ranges_` again, so the page cache has lost them.
+    bool is_strided = false;  // It skips most bytes, and `strides_` reads ahead in its place.
   };
 
   Stream& find_or_create_stream(ByteRange request, bool is_mapped);
@@ -41,9 +45,12 @@ class ReadAheadPolicy {
   uint64_t find_call_end(const Stream& stream, uint64_t file_size) const;
   uint64_t find_window_end(const Stream& stream, ByteRange request, uint64_t file_size, bool is_mapped) const;
   uint64_t compute_window(const Stream& stream, ByteRange request, bool is_mapped) const;
+  uint64_t predict_edit_length(const Stream& stream) const;
   uint64_t compute_fair_share() const;
 
   const uint64_t max_window_;
+  StrideDetector strides_;
+  bool expects_mapped_edits_ = false;
   std::vector<Stream> streams_;
   std::map<uint64_t, uint64_t> call_ends_;  // Of announced calls, by the offset of their next request.
   RangeSet unread_;                         // Read ahead, but not yet read.

@@ -8,6 +8,7 @@
 #include "cache/host_cache.h"
 #include "fuse/crash_recovery.h"
 #include "fuse/handover.h"
+#include "fuse/inode_pruner.h"
 #include "fuse/kernel_defects.h"
 #include "fuse/kernel_session.h"
 #include "fuse/start_checks.h"
@@ -95,7 +96,10 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
     HandoverServer handover(server, session, transfer, options, directory_lock);
     spdlog::info("mounted {}", options.mountpoint.string());
     on_ready();
+    server.pruner.start_task(std::bind_front(run_inode_pruner, std::ref(server.filesystem.get_inodes()),
+                                             session.get_descriptor(), options.mountpoint));
     handover.serve_clients(wake_source.get_token());
+    server.pruner.stop_task();
   }
   // The stop of the filesystem refuses writeback without a record of the loss.
   server.recovery_table.mark_discard_log_incomplete();
