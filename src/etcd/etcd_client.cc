@@ -322,10 +322,12 @@ Status EtcdClient::confirm_sequence(Sequence sequence, const CallContext& contex
   Get get = make_prefix_get(kLogRecordPrefix);
   get.limit = 1;
   get.min_mod_revision = sequence;
-  const TransactionResult result = TRY(execute({.on_success = {get}}, context));
+  const TransactionResult result = TRY(execute({.on_success = {get, make_log_service_get()}}, context));
   for (const KeyValue& record : result.results.at(0)) {
     const Status status =
-        state_->confirmer({record.mod_revision, record.key.substr(std::strlen(kLogRecordPrefix))}, context);
+        state_->confirmer({.position = {record.mod_revision, record.key.substr(std::strlen(kLogRecordPrefix))},
+                           .service_addresses = decode_log_service_addresses(result.results.at(1))},
+                          context);
     if (!has_error_code(status, ErrorCode::kConflict)) return status.transform_error(make_unconfirmed_error);
   }
   return KeyValueStore::confirm_sequence(sequence, context);
