@@ -94,6 +94,8 @@ A cluster on the shared disk kept its term through 25 minutes and 12,631 cycles 
 With pauses of 0.3 s, moving the leader alone changed nothing, because the log service paused too. The first rule against that failed as well:
 its ping followed a read from the same pausing machine, and its period of 1 s resonated with the fault's.
 
+The detector of a pausing leader had the same fault, and once missed pauses of 0.25 s for a minute in its test. It now counts slow pings too; the table predates that.
+
 A run with 2,000 mounts on many machines, before these changes, showed two more costs. Each host found the dead log service by its own
 timeout, minutes later; a commit's transaction now reads the list of services. And no commit ended for 13 s, while etcd answered "too many requests". The
 likely cause is that every read went through the Raft log for 15 s, which only etcd before 3.4.20 now gets. That run was not repeated.

@@ -104,6 +104,7 @@ class LeaderMonitor {
     // etcd answers this without its disk or its Raft loop.
     const Reply ping = start_request(http_, leader_->peer_address, {"GET", "/raft/probing"}, make_context());
     const bool has_reply = wait_for_reply(ping, kSlowTickCount);
+    has_slow_ping_ |= !has_reply;
     has_prompt_ping_ |= has_answered_ping(ping);
     if (!has_answered_ping(ping)) replace_silent_leader(ping, has_reply ? kRefusedTickCount : kSilentTickCount);
   }
@@ -137,7 +138,9 @@ class LeaderMonitor {
 
   // A status also waits while etcd syncs its database, so this finds a failing disk too.
   void sample_latency() {
-    const bool is_slow = !wait_for_reply(start_probe(leader_->client_address), kSlowTickCount);
+    const bool has_reply = wait_for_reply(start_probe(leader_->client_address), kSlowTickCount);
+    // A slow ping ends with its pause, so the status that follows it is usually fast.
+    const bool is_slow = std::exchange(has_slow_ping_, false) || !has_reply;
     // A leader that is only far away never answers promptly.
     if (!pause_detector_.add_sample(is_slow && is_own_member_prompt_ && has_prompt_ping_)) return;
     if (SteadyClock::now() < next_transfer_time_) return;
@@ -208,6 +211,7 @@ class LeaderMonitor {
   uint64_t ping_count_ = 0;
   bool is_own_member_prompt_ = false;
   bool has_prompt_ping_ = false;  // Of `leader_`.
+  bool has_slow_ping_ = false;    // Since the last sample.
   PauseDetector pause_detector_;
   Deadline next_transfer_time_;
 };
