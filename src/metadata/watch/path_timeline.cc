@@ -43,13 +43,24 @@ std::vector<PathRevision> assign_positions(std::span<const HistoryEntry> heads, 
   return revisions;
 }
 
+// `entry` is a head in `segments`. Without the reader's inode, a sequence that two files have identifies neither.
+bool is_head_of_reader(const HistoryEntry& entry, std::span<const HistorySegment> segments, ReaderPosition reader) {
+  if (entry.head.sequence != reader.head_sequence) return false;
+  if (reader.head_inode_id != 0) return entry.inode_id == reader.head_inode_id;
+  return std::ranges::none_of(segments | std::views::transform(&HistorySegment::entries) | std::views::join,
+                              [&](const StoredHistoryEntry& other) {
+                                return other.entry.head.sequence == entry.head.sequence &&
+                                       other.entry.inode_id != entry.inode_id;
+                              });
+}
+
 }  // namespace
 
 std::vector<PathRevision> list_new_revisions(const Inode& file, etcd::Sequence name_sequence,
                                              std::span<const HistorySegment> segments, ReaderPosition reader) {
   const std::vector<PathRevision> revisions = assign_positions(list_heads(file, segments), file.id, name_sequence);
-  auto next = std::ranges::find(revisions, reader.head_sequence,
-                                [](const PathRevision& revision) { return revision.entry.head.sequence; });
+  auto next = std::ranges::find_if(
+      revisions, [&](const PathRevision& revision) { return is_head_of_reader(revision.entry, segments, reader); });
   std::optional<HistoryEntry> previous;
   if (next != revisions.end()) {
     previous = (next++)->entry;
@@ -59,7 +70,7 @@ std::vector<PathRevision> list_new_revisions(const Inode& file, etcd::Sequence n
     if (name_sequence <= reader.cursor && next != revisions.begin()) {
       // The reader is behind its cursor if the file has refused it for a while.
       const HistoryEntry& last = std::prev(next)->entry;
-      if (reader.head_sequence != 0 && reader.head_sequence < last.head.sequence) {
+      if (reader.head_inode_id != 0 || (reader.head_sequence != 0 && reader.head_sequence < last.head.sequence)) {
         --next;
       } else if (last.inode_id == file.id) {
         previous = last;

@@ -17,6 +17,8 @@ struct ReaderPosition {
   etcd::Sequence cursor = 0;  // It has every revision that the path had until then.
   // The last of those, or 0 if it is unknown. It takes precedence if it is retained.
   etcd::Sequence head_sequence = 0;
+  // The inode of that revision, or 0 if it is unknown. The files of one directory edit share a sequence.
+  InodeId head_inode_id = 0;
 };
 
 // Returns the revisions that the reader lacks, oldest first, with positions after its cursor. The path has led to

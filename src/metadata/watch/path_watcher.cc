@@ -22,7 +22,7 @@ class EventReader {
               etcd::Sequence sequence, const PathWatcher::AccessCheck& can_access, const CallContext& context)
       : etcd_(etcd), tree_(tree), entries_(entries), sequence_(sequence), can_access_(can_access), contexts_(context) {}
 
-  // Also updates the `head_sequence` of the entries. Without `cursor` there is no event.
+  // Also updates the heads of the entries. Without `cursor` there is no event.
   Result<std::vector<WatchEvent>> read_events(std::optional<etcd::Sequence> cursor) {
     std::set<std::string> paths;  // Each after its parent.
     for (std::string path : entries_ | std::views::keys) {
@@ -66,21 +66,23 @@ class EventReader {
   Status add_events(const std::string& path, const Inode& file, std::optional<etcd::Sequence> cursor) {
     WatchedTree::Entry& entry = entries_.at(path);
     const etcd::Sequence known_sequence = std::exchange(entry.head_sequence, file.head.sequence);
-    if (!cursor || known_sequence == file.head.sequence) return {};
+    const InodeId known_id = std::exchange(entry.head_inode_id, file.id);
+    if (!cursor || (known_sequence == file.head.sequence && known_id == file.id)) return {};
     if (known_sequence == 0 && std::max(entry.name_sequence, file.head.sequence) <= *cursor) return {};
     const auto segments = TRY(read_history_segments(etcd_, file.id, sequence_, contexts_.make_context()));
     const auto is_readable = [&](const HistoryEntry& stored) {
       return !stored.permissions || can_access_(*stored.permissions, S_IROTH);
     };
     std::vector<PathRevision> revisions =
-        list_new_revisions(file, entry.name_sequence, segments, {*cursor, known_sequence});
+        list_new_revisions(file, entry.name_sequence, segments, {*cursor, known_sequence, known_id});
     if (revisions.size() > 1) TRY(remove_trimmed_revisions(segments, revisions));
     if (revisions.size() > 1 && events_.size() + revisions.size() > kMaxCompleteEventCount) {
       revisions = {{revisions.back().entry, revisions.back().position}};
     }
     for (const PathRevision& revision : revisions) {
       if (!is_readable(revision.entry)) continue;
-      events_.push_back({path.substr(tree_.get_target().size()), revision.entry.head, revision.position});
+      events_.push_back(
+          {path.substr(tree_.get_target().size()), revision.entry.head, revision.position, revision.entry.inode_id});
       if (revision.previous && is_readable(*revision.previous)) events_.back().previous = revision.previous->head;
     }
     return {};
@@ -122,7 +124,9 @@ PathWatcher::PathWatcher(etcd::KeyValueStore& etcd, ChangeFeed& feed, InodeId ro
 ReaderPosition PathWatcher::get_position() const {
   const WatchedTree::Entry* const target = tree_.find_entry(tree_.get_target());
   if (!subscription_) return position_.value_or(ReaderPosition());
-  return {position_.value_or(ReaderPosition()).cursor, target != nullptr ? target->head_sequence : 0};
+  const etcd::Sequence cursor = position_.value_or(ReaderPosition()).cursor;
+  return target != nullptr ? ReaderPosition{cursor, target->head_sequence, target->head_inode_id}
+                           : ReaderPosition{cursor};
 }
 
 void PathWatcher::wait_for_change(const CallContext& context) {
@@ -166,6 +170,7 @@ Result<std::vector<WatchEvent>> PathWatcher::read_changes(etcd::Sequence sequenc
   WatchedTree::Entries entries = TRY(tree_.read_entries(etcd_, invalidation_, sequence, context));
   if (const auto target = entries.find(tree_.get_target()); !subscription_ && position_ && target != entries.end()) {
     target->second.head_sequence = position_->head_sequence;
+    target->second.head_inode_id = position_->head_inode_id;
   }
   std::vector<WatchEvent> events = TRY(EventReader(etcd_, tree_, entries, sequence, can_access, contexts.make_context())
                                            .read_events(position_ ? std::optional(position_->cursor) : std::nullopt));

@@ -9,6 +9,7 @@ struct WatchEvent {
   std::string path;  // Below the target, with a leading slash. Empty for the target itself.
   Head head;
   etcd::Sequence position = 0;  // This and `previous` are as in PathRevision.
+  InodeId inode_id = 0;         // That received `head`.
   std::optional<Head> previous;
 };
 
@@ -20,7 +21,7 @@ class PathWatcher {
   using AccessCheck = std::function<bool(const Permissions&, uint32_t access_bits)>;
 
   // `target` is as in WatchedTree. Without `start`, the events are those after the first read_events().
-  // `start->head_sequence` applies only to a target that is a file.
+  // The head of `start` applies only to a target that is a file.
   PathWatcher(etcd::KeyValueStore& etcd, ChangeFeed& feed, InodeId root_id, std::string target,
               std::optional<ReaderPosition> start);
 

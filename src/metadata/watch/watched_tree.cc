@@ -34,7 +34,7 @@ struct SubtreeReader {
     const std::string path = parent_path + "/" + key.key.substr(keys::format_entry({parent.id, ""}).size());
     const WatchedTree::Entry* const known = tree.find_entry(path);
     entries[path] = {record.id, record.is_directory, std::max(parent.name_sequence, key.mod_revision),
-                     known != nullptr ? known->head_sequence : 0};
+                     known != nullptr ? known->head_sequence : 0, known != nullptr ? known->head_inode_id : 0};
     if (record.is_directory) unread_directories.push_back(path);
     if (known != nullptr || tree.get_entry_count() + ++new_entry_count <= WatchedTree::kMaxEntryCount) return {};
     return make_error(ErrorCode::kTooLarge, "a watch covers at most {} files and directories",

@@ -18,6 +18,7 @@ class WatchedTree {
     bool is_directory = false;
     etcd::Sequence name_sequence = 0;  // The last change of any component of the path.
     etcd::Sequence head_sequence = 0;  // Of the last revision that the path had, or 0 if that is unknown.
+    InodeId head_inode_id = 0;         // The same for its inode.
   };
   using Entries = std::map<std::string, Entry>;
 

@@ -51,8 +51,9 @@ Result<std::optional<metadata::ReaderPosition>> decode_position(const json& posi
   if (position.is_object()) {
     const json cursor = position.value("since", json());
     const json head_sequence = position.value("head_sequence", cursor);
-    if (cursor.is_number_unsigned() && head_sequence.is_number_unsigned()) {
-      return metadata::ReaderPosition{cursor, head_sequence};
+    const json head_inode_id = position.value("head_inode", json(0U));
+    if (cursor.is_number_unsigned() && head_sequence.is_number_unsigned() && head_inode_id.is_number_unsigned()) {
+      return metadata::ReaderPosition{cursor, head_sequence, head_inode_id};
     }
   }
   return make_error(ErrorCode::kInvalidArgument, "'position' must be empty, or have a sequence in 'since'");
@@ -137,11 +138,14 @@ json WatchQueries::take_events(Watch& watch, const Caller& caller) REQUIRES(watc
     range_count = std::min(range_count + events.back()["ranges"].size(), kMaxRangeCount);
     const bool is_full = events.size() >= kTargetEventCount || range_count >= kTargetRangeCount;
     if (watch.events.empty() || (!(is_full && ends_position) && events.size() < kMaxEventCount)) continue;
-    position = {cursor, event.path.empty() ? event.head.sequence : 0};
+    position = event.path.empty() ? metadata::ReaderPosition{cursor, event.head.sequence, event.inode_id}
+                                  : metadata::ReaderPosition{cursor};
     break;
   }
-  watch.position = {
-      {"since", position.cursor}, {"head_sequence", position.head_sequence}, {"reply_id", generate_random_id()}};
+  watch.position = {{"since", position.cursor},
+                    {"head_sequence", position.head_sequence},
+                    {"head_inode", position.head_inode_id},
+                    {"reply_id", generate_random_id()}};
   return {{"events", std::move(events)}, {"position", watch.position}};
 }
 

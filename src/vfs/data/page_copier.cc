@@ -127,8 +127,9 @@ std::shared_ptr<const PageCopier::Source> PageCopier::create_source(const FileHa
   if (!previous || !target) return nullptr;
   Result<File> file = environment_.services.kernel_cache.get_backing_cache()->open_pages(predecessor->get_current_id());
   if (!file) return nullptr;
-  const auto changed_ranges = find_changed_pages(environment_, target->inode, previous->inode.head, cached_bytes,
-                                                 environment_.contexts.make_caller_context(caller.stop_token));
+  const auto changed_ranges =
+      find_changed_pages(environment_, target->inode, previous->inode.id, previous->inode.head, cached_bytes,
+                         environment_.contexts.make_caller_context(caller.stop_token));
   if (!changed_ranges) return nullptr;
 
   const auto source = std::make_shared<Source>(*std::move(previous), *std::move(target), *std::move(file));

@@ -25,16 +25,17 @@ void raise_size_keeping_pages(KernelCache& kernel_cache, KernelInode& node, uint
 }  // namespace
 
 std::optional<std::vector<ByteRange>> find_changed_pages(const Environment& environment, const Inode& inode,
-                                                         metadata::Head previous, uint64_t cached_bytes,
-                                                         const CallContext& context) {
+                                                         InodeId previous_id, metadata::Head previous,
+                                                         uint64_t cached_bytes, const CallContext& context) {
   const CallContext limit = context.with_timeout(
       kMinTimeout + Duration(std::min(cached_bytes, previous.revision.size) / kCachedBytesPerMillisecond));
   // Compaction may have replaced that tree with one that shares more with the head.
   if (const auto history = environment.services.directory_tree.list_history(inode.id, limit)) {
-    const auto get_sequence = [](const metadata::HistoryEntry& entry) { return entry.head.sequence; };
-    if (const auto entry = std::ranges::find(*history, previous.sequence, get_sequence); entry != history->end()) {
-      previous = entry->head;
-    }
+    // The files of one directory edit share a sequence.
+    const auto entry = std::ranges::find_if(*history, [&](const metadata::HistoryEntry& candidate) {
+      return candidate.inode_id == previous_id && candidate.head.sequence == previous.sequence;
+    });
+    if (entry != history->end()) previous = entry->head;
   }
   const auto ranges = list_changed_ranges(environment.services.trees, previous, inode.head, kMaxRangeCount, limit);
   if (!ranges) {
@@ -61,7 +62,8 @@ void drop_outdated_pages(const Environment& environment, InodeTable& inodes, Ker
   const std::optional<metadata::Head> previous = inodes.take_page_head(node);
   if (!previous) return kernel_cache.invalidate_pages(node, kWholeFile);
   const Inode inode = inodes.get_inode(node);
-  const auto ranges = find_changed_pages(environment, inode, *previous, page_cache.count_cached_bytes(), context);
+  const auto ranges =
+      find_changed_pages(environment, inode, inode.id, *previous, page_cache.count_cached_bytes(), context);
   if (ranges) raise_size_keeping_pages(kernel_cache, node, previous->revision.size, inode.head.revision.size);
   for (const ByteRange range : ranges.value_or(std::vector{kWholeFile})) {
     page_cache.forget_pages(range);

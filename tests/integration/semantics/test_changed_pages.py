@@ -10,7 +10,7 @@ import pytest
 
 import sparsefs
 from harness.cluster import wait_until
-from support.edits import write_at
+from support.edits import write_at, write_tree
 from support.file_model import (
     HAS_BACKING_MOUNT,
     MIB,
@@ -253,6 +253,17 @@ def test_new_mapping_beside_an_old_one_downloads_only_the_change(testbed, is_ren
         assert testbed.local.get_fetched_bytes() - fetched_bytes < (len(offsets) + 1) * MIB
     with mapping:
         assert testbed.local.get_counter("page_cache_copied_bytes") > 2 * len(contents)
+
+
+def test_no_page_is_copied_from_another_file_with_the_same_sequence(testbed):
+    files = {name: generate_bytes(20 * MIB) for name in ("latest", "previous")}
+    (testbed.remote / "tree").mkdir()
+    with sparsefs.edit(testbed.remote / "tree") as copy:
+        write_tree(copy, files)
+    with map_file(testbed.local / "tree/previous") as mapping:
+        assert_same_bytes(mapping.load(), files["previous"])
+        (testbed.remote / "tree/latest").rename(testbed.remote / "tree/previous")
+        assert_same_bytes((testbed.local / "tree/previous").read_bytes(), files["latest"])
 
 
 @requires_backing_mount
