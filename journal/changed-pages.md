@@ -45,9 +45,9 @@ A file that is renamed over one that is neither open nor mapped starts with no p
 
 ## Measurements
 
-`python -m bench read-patterns --parts changes`: 512 MiB, no disk tier, one run. Bytes that a second scan downloads:
+`python -m bench read-patterns --parts changes`: 512 MiB, no disk tier, one run of the release and three of the new code. Bytes that a second scan downloads:
 
 | After | Release 0.4.0 | Now |
 |---|---|---|
-| An edit of 4 bytes | 513 MiB | 72 KiB |
+| An edit of 4 bytes | 513 MiB | 7 to 72 KiB |
 | Eight deltas of 2 MiB | 514 MiB | 16.6 MiB |

@@ -28,3 +28,22 @@ An uploaded chunk left the staging area and entered no cache. A copy into the bl
 `WrittenChunkCache` keeps references to the writer's buffers instead, and frees the oldest beyond `cache.memory_size`. A kept buffer is cold when the pool reuses it,
 so no chunk is evicted within a second: at most 256 MiB/s of a fast writer's bytes pass through the cache. A chunk that uses less than half of the buffers that it would keep
 is copied. Older writes come from the store.
+
+## Measurements
+
+`python -m bench read-patterns`: 512 MiB, 4+2 on tmpfs, 20 ms of latency, no disk tier. One run of release 0.4.0 and two of the new code, not alternating, at a load average over 100 on 32 cores.
+So the bytes are reliable, and only large differences of time are.
+
+| Reads | Seconds: 0.4.0; now | Downloaded over read: 0.4.0; now |
+|---|---|---|
+| Sequential | 1.3; 0.9, 2.7 | 1.00; 1.00 |
+| Backward, 1 MiB each | 14.1; 1.2, 2.6 | 1.00; 1.00 |
+| 4 KiB of each MiB | 11.5; 0.6, 0.8 | 16.5; 16.5, which is one block each |
+| 64 KiB of each 256 | 2.1; 1.0, 1.1 | 3.92; 1.04 |
+| 1 MiB of each 4 | 0.6; 0.6, 0.9 | 3.91; 1.19 |
+| Eight edits of 1 MiB through `numpy.memmap` | 0.7; 0.8, 0.8 | 12.7; 1.54 |
+| The same of 8 MiB | 0.9; 1.3, 1.3 | 4.54; 1.22 |
+| A scan of a writable `numpy.memmap` | 1.0; 1.4, 1.5 | 1.00; 1.00 |
+| 100 reads of 8 KiB of its own writes | 2.2; 0.02, 0.04 | 9.4; 0 |
+
+Without the prediction of their length, the edits of 8 MiB took 2.8 s. The cost of `WrittenChunkCache` to the write rate was not measured.

@@ -43,3 +43,8 @@ would be known to be complete. The cost is about 100 bytes per watching mount fo
 
 The history has only a lower bound for the rename of a file that was itself replaced. If the watch of a *directory* loses its state, and a path was replaced meanwhile,
 that path's first event is a full read. A file that is created and removed between two reads has no event.
+
+## Measurements
+
+`python -m bench read-patterns --parts watch`: 300 commits of 4 KiB, one watcher on another mount, three etcd members, at a load average over 100 on 32 cores. From the *call* of `fsync` to the line,
+three runs had a median of 20 to 22 ms, and a p99 of 48, 60 and 89 ms.
