@@ -69,10 +69,11 @@ appears, and that a new client finishes if a majority answers. Creation, forced 
 | Five members | 4.8 million |
 | Growth from one member and shrinking; a replacement; two competing changes | 4.7, 5.9 and 0.9 million |
 | Erased disks with two, three and four members, during a change | 3.2, 6.3 and 6.7 million |
+| With the tie-breaker: an erased disk among four members, and among two; two overlapping halves; the random walks below again | 5.7, 5.3, 0.4 and 32.6 million |
 | An old copy, without and with a change | 0.8 and 15.2 million |
 | 100,000 random walks with seven nodes, four clients and every fault | 32.7 million steps |
 
-None has a violation. Two competing halves of four members were added later. Each of 13 safeguards, when removed, gives a violation in the unit tests. Eight edits of the source were also tried. Seven were
+None has a violation. Each of 13 safeguards, when removed, gives a violation in the unit tests. Eight edits of the source were also tried. Seven were
 found at once; counting a node that is no member was not, because the model sent no request to an erased node. It does now.
 
 The model found three faults in the handling of an old copy of a disk, which had looked obvious:

@@ -66,10 +66,10 @@ the second slowest. The share is the time that the links need over the time take
 | Batches | 34.0, 13% | 8.7% | 1.59, 1.75 s | 1.85, 2.26 s |
 | The window; a pause of half the excess | 7.0, 62% | 31% | 1.61, 1.74 s | 1.83, 2.27 s |
 | A pause of twice the excess | | 25% | 1.58, 1.63 s | 1.78, 1.92 s |
-| **Three times**, two runs with a smaller file | 3.4, 83%; 5.2, 57% | 23%; 25% | 1.56, 1.61 s; 1.61, 1.62 s | 1.78, 2.00 s; 1.72, 1.92 s |
+| **Three times**, three runs with a smaller file | 3.4 to 5.2, 57 to 83% | 22 to 25% | 1.56 to 1.61, 1.61 s | 1.78, 2.00 s; 1.72, 1.92 s; 1.72, 1.83 s |
 | Release 0.4.0 with that file | 27.7, 11% | 6.8% | 1.59, 1.68 s | 1.78, 2.63 s |
 
-The p99 still rises by 12%, where 10% is allowed. That includes the death itself and the loss of one of a rack's three nodes.
+The p99 still rises by 6 to 12%, where 10% is allowed. That includes the death itself and the loss of one of a rack's three nodes.
 Idle, the rest of the time goes to noticing the death, to three scans, and to the last shards: a node has only 14 chunks to rebuild here. The window's size on fast links and real disks was not measured.
 
 ## A code with cheaper repair

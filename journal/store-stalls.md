@@ -32,7 +32,7 @@ One to three runs each on a loaded machine. The simulator's column is the extra 
 | The same, and a late upload leaves the send window | 4.7% | 2.7, 2.3, 2.3 | |
 | The age, weighted by how far the host's bytes in flight have fallen | 2.5% | 2.3, 2.3, 2.5 | 4 to 6% |
 | Past the time in which the link could have sent everything | 5% | 2.8, 3.6, 3.7 | 0.6% |
-| **The same, and only while the link is underused** | 1% | 2.1, 2.5, 2.7 | 0.5% |
+| **The same, and only while the link is underused** | 1 to 2.5% | 2.1, 2.5, 2.7 | 0.5% |
 
 The rules that spend the budget in good times have none left for the fault, so this one may not take the last 48 tokens. Halving the threshold at a suspect node made things worse under heavy
 loss (2.7 link times against 2.3, over 120 seeds), and was removed. The first guess, that puts wait in the send window, was wrong: the window grows until there is loss, so they share the link in TCP.
@@ -43,12 +43,12 @@ The longest call in seconds, on a loaded machine; one or two runs each. The runs
 
 | Fault | Call | Before | After |
 |---|---|---|---|
-| None | Cycle; cold read | 1.7 to 2.0; 0.1 to 0.3 | 1.9; 0.1 |
-| Hung disk | Cycle; cold read | 3.1, 4.1; 3.9, 6.8 | 1.9; 0.7 |
-| A rack that one host cannot reach | Cycle | 2.4, 2.9 | 2.5 |
-| A rack at a tenth of its links | Cycle | 2.7, 4.3 | 2.2, and the last row above |
-| Planned restarts | Cycle | 2.0, 2.2 | 1.9 |
-| The store's return | The end of a blocked cycle; of a small commit; of a read | 2.4, 3.0; 2.4, 6.0; 1.1, 3.6 | 2.8; 0.6; 0.4 |
+| None | Cycle; cold read | 1.7 to 2.0; 0.1 to 0.3 | 1.8 to 1.9; 0.1 |
+| Hung disk | Cycle; cold read | 3.1, 4.1; 3.9, 6.8 | 1.9, 2.0; 0.7, 0.7 |
+| A rack that one host cannot reach | Cycle | 2.4, 2.9 | 2.5, 2.0 |
+| A rack at a tenth of its links | Cycle | 2.7, 4.3 | 2.2, 2.5, and the last row above |
+| Planned restarts | Cycle | 2.0, 2.2 | 1.9, 1.8 |
+| The store's return | The end of a blocked cycle; of a small commit; of a read | 2.4, 3.0; 2.4, 6.0; 1.1, 3.6 | 2.8, 4.1; 0.6, 0.5; 0.4, 0.3 |
 
 A blocked cycle still has up to 1.7 s of its own to send. The simulated fleet at 114% load sends no extra byte, before and after.
 
@@ -56,6 +56,7 @@ A blocked cycle still has up to 1.7 s of its own to send. The simulated fleet at
 
 - A slow rack often costs more than 1.35 times. Until its puts have outlasted the others, a node at a tenth of its link gives each of them about the share that they get of the host's link anyway. A healthy
   put that loses a packet takes 0.4 s longer too, so an earlier verdict spends the budget, as the table shows.
+- After an outage, small commits and reads resume within 0.6 s, but one blocked cycle needed 4.1 s. The cause was not traced; the send window, which the outage shrinks, is the first suspect.
 - Under heavy loss without a send window, the simulator sends 10% more bytes in place of 3%, within the budget, in the same time.
 - A get does not use a node that is listed as slow while a late get still runs. A hung disk during such a listing delayed a read by 3.9 s.
 - `SimulatorTest.SendWindowPreventsTheTailOfRetransmissionTimeouts` holds for its seed only. Its scenario exceeds the limit with two thirds of all seeds, before and after these changes.
