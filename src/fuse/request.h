@@ -1,9 +1,11 @@
 #pragma once
 
 #include "base/metrics.h"
+#include "base/reserved_thread.h"
 #include "fuse/barrier.h"
 #include "fuse/handle_table.h"
 #include "fuse/kernel_notifier.h"
+#include "fuse/kernel_read_ahead.h"
 #include "fuse/kill_watchdog.h"
 #include "fuse/request_gate.h"
 #include "fuse/root_access.h"
@@ -32,6 +34,8 @@ struct Server {
   KillWatchdog watchdog{filesystem.get_stop_token()};
   RecoveryTable recovery_table;
   HandleTable handles{recovery_table};
+  KernelReadAhead read_ahead;
+  ReservedThread pruner;  // For run_inode_pruner().
   std::stop_source disconnect_source;  // Stopped once the kernel has closed the connection.
 };
 

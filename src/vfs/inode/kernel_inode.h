@@ -96,7 +96,8 @@ struct InodeState {
   Inode inode;  // Of a virtual inode: the inode that it describes.
   SteadyClock::time_point fetch_time;
   SteadyClock::time_point change_time;  // When this host last changed the entries of the directory.
-  SteadyClock::time_point lock_time;  // Of the root: when this host last got any lock, which expires all cached names.
+  // Of the root: when this host last got any lock or an event of a watch, which expires all cached names.
+  SteadyClock::time_point lock_time;
   uint64_t lookup_count = 0;
   EntryName last_name;                        // The most recent name, kept after it is removed.
   etcd::Sequence min_base_order = 0;          // The newest head that this host has opened or committed.
@@ -126,6 +127,11 @@ struct InodeState {
   bool is_alias = false;  // See InodeTable::lookup_alias().
   // The recipients of descriptions with `may_change_size`, until an open has waited for them.
   std::vector<ThreadId> truncating_thread_ids;
+  // If set, every page that the kernel has holds the bytes of this revision. It is set by the last close, and ends with
+  // the next open, before that can read or change a page.
+  std::optional<metadata::Head> page_head;
+  // A lock call cannot move a node with cached pages to the head, and the reopen after its ESTALE must drop them.
+  bool has_had_lock_request = false;
 };
 
 // A file has one current kernel inode, which follows its head while it is closed. Another one is superseded: lookups

@@ -33,7 +33,8 @@ def fleet():
 
 @pytest.fixture
 def contents(fleet, request):
-    return publish_file(fleet.mounts[0] / request.node.name, FILE_SIZE)
+    with fleet.open_cold_mount() as writer:  # A writer keeps its uploads, so it would not fetch them.
+        return publish_file(writer / request.node.name, FILE_SIZE)
 
 
 @pytest.fixture
@@ -103,7 +104,8 @@ def test_hosts_that_read_different_ranges_exchange_no_blocks(fleet, contents, de
 def test_failed_tracker_and_source_is_skipped(signal_number):
     with start_fleet(HOST_COUNT + 1) as cluster, contextlib.ExitStack() as stack:
         tracker, *readers = cluster.mounts
-        contents = publish_file(tracker / "file", FILE_SIZE)
+        with cluster.open_cold_mount() as writer:
+            contents = publish_file(writer / "file", FILE_SIZE)
         (tracker / "file").read_bytes()
         descriptors = [stack.enter_context(open(mount / "file", "rb")).fileno() for mount in readers]
         counters = CounterDelta(cluster, *readers)
