@@ -58,6 +58,10 @@ models.
 
 - [Block cache](block-cache.md)
 - [Read-ahead](read-ahead.md)
+- [Strided scans, mapped edits and a writer's own bytes](read-patterns.md)
+- [Keeping cached pages across revisions](changed-pages.md)
+- [Watching for commits](watch.md)
+- [The memory of idle files](idle-inodes.md)
 - [Filling the page cache ahead of a scan](page-cache-prefill.md)
 - [Loading a model from a distant store](model-loading.md)
 - [Readers beside writers](readers-beside-writers.md)

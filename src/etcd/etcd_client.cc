@@ -325,7 +325,7 @@ Status EtcdClient::confirm_sequence(Sequence sequence, const CallContext& contex
   const TransactionResult result = TRY(execute({.on_success = {get}}, context));
   for (const KeyValue& record : result.results.at(0)) {
     const Status status =
-        state_->confirmer({record.mod_revision, record.key.substr(std::strlen(kLogRecordPrefix))}, context);
+        state_->confirmer({{record.mod_revision, record.key.substr(std::strlen(kLogRecordPrefix))}}, context);
     if (!has_error_code(status, ErrorCode::kConflict)) return status.transform_error(make_unconfirmed_error);
   }
   return KeyValueStore::confirm_sequence(sequence, context);
