@@ -12,7 +12,7 @@ filesystem. The difference shows once one such file is renamed over another, as 
 | The history keeps one entry for each sequence. So `log` lacks the replaced revision, maintenance collects it, and its sequence names the other file's bytes | Open |
 | `watch --since` with that sequence cannot tell which file the reader has. It reports a full read while both entries exist, and nothing once maintenance has removed one | Open |
 
-**Options for the rest,** neither built. One transaction for each file gives unique sequences, and costs up to 21 times the Raft writes of an edit. Or the rename
+**Options for the rest,** neither built. One transaction for each file gives unique sequences, and costs up to about 20 times the Raft writes of an edit. Or the rename
 gives its source a new sequence if the target's history has the same one.
 
 **Tests.** `test_no_page_is_copied_from_another_file_with_the_same_sequence` and `test_rename_between_files_with_one_sequence_is_reported`.
