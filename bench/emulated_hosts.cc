@@ -14,10 +14,12 @@
 
 #include "base/hash.h"
 #include "base/metrics.h"
+#include "cache/peer/tracker_list.h"
 #include "config/config.h"
 #include "maintenance/log/log_service_client.h"
 #include "metadata/namespace/namespace.h"
 #include "metadata/session/etcd_session.h"
+#include "metadata/session/live_peers.h"
 #include "net/retry.h"
 
 namespace sparsefs {
@@ -55,6 +57,7 @@ class EmulatedHost {
 
   Status run_operation(const std::string& operation, const CallContext& context) {
     if (operation == "register") return register_host(context);
+    if (operation == "list-trackers") return list_trackers(context);
     if (operation == "open-own") return open_file(name_, /*pins_head=*/true, context);
     if (operation == "open-shared") return open_file("shared", /*pins_head=*/true, context);
     if (operation == "read-shared") return open_file("shared", /*pins_head=*/false, context);
@@ -68,8 +71,13 @@ class EmulatedHost {
  private:
   Status register_host(const CallContext& context) {
     names_ = TRY(metadata::Namespace::open(etcd_, context));
-    session_ = TRY(metadata::start_session(etcd_, {name_}, context));
+    session_ = TRY(metadata::start_session(etcd_, {name_, name_ + ".invalid:1"}, context));
     return {};
+  }
+
+  Status list_trackers(const CallContext& context) {
+    if (!TRY(metadata::list_live_peers(etcd_, cache::kMaxTrackerCount, context)).empty()) return {};
+    return make_error(ErrorCode::kNotFound, "{} found no tracker", name_);
   }
 
   Status open_file(const std::string& name, bool pins_head, const CallContext& context) {

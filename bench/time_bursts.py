@@ -91,6 +91,7 @@ def report_bursts(binary: Path, host_count: int, contending_host_count: int) -> 
             list(pool.map(lambda name: (directory / name).touch(), names))
         with start_fleet(cluster, host_count) as fleet:
             fleet.report_burst("registrations", "register", host_count)
+            fleet.report_burst("tracker listings", "list-trackers", host_count)
             fleet.run_operation("open-own", host_count)
             fleet.report_burst("first commits to separate files", "commit", host_count)
             fleet.report_burst("later commits to separate files", "commit", host_count)
