@@ -11,6 +11,7 @@
 #include "etcd/member_transport.h"
 #include "etcd/record_checksum.h"
 #include "etcd/transaction_codec.h"
+#include "etcd/watch_call.h"
 #include "net/retry.h"
 
 namespace sparsefs::etcd {
@@ -164,7 +165,7 @@ struct EtcdClient::State {
                             "etcd at {} has gone back from sequence {} to {}; waiting for `sparsefs metadata restore`",
                             endpoint, seen_revision, reply.result.revision);
         }
-        if (logged) logged->extract_record(reply.result);
+        if (logged) keep_reads(known.generation, logged->extract_record(reply.result));
         return verify_checksums(std::move(reply.result), endpoint);
       }
       KnownGeneration current{TRY(decode_restore_generation(*reply.changed_generation)), *reply.changed_generation};
@@ -182,6 +183,22 @@ struct EtcdClient::State {
       }
       known_generation = std::move(current);
     }
+  }
+
+  void keep_reads(const RestoreGeneration& generation, LoggedTransaction::Reads reads) {
+    const MutexLock lock(mutex);
+    if (!reads.records.empty()) chain.extend({generation.random_id, std::move(reads.records)});
+    if (reads.service_addresses) service_addresses = std::move(reads.service_addresses);
+  }
+
+  AwaitedRecord make_awaited_record(const LogPosition& position) {
+    const std::shared_ptr<MemberTransport> transport = get_transport();
+    MemberSelector& selector = transport->get_selector();
+    AwaitedRecord record{position, selector.get_last_latency(), selector.get_recent_term()};
+    const MutexLock lock(mutex);
+    if (!chain.records.empty() && chain.records.back().position == position) record.chain = std::exchange(chain, {});
+    record.service_addresses = service_addresses;
+    return record;
   }
 
   Status check_availability() {
@@ -210,6 +227,8 @@ struct EtcdClient::State {
   std::atomic<uint64_t> last_term = 0;      // Likewise.
   std::atomic<uint64_t> disruption_count = 0;
   Status availability GUARDED_BY(mutex);
+  RecordChain chain GUARDED_BY(mutex);  // Since the last confirmation.
+  std::optional<std::vector<std::string>> service_addresses GUARDED_BY(mutex);
   LogConfirmer confirmer;
   std::atomic<uint64_t> unconfirmed_record_count = 0;
 };
@@ -237,10 +256,7 @@ Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, co
 Status EtcdClient::confirm_record(const TransactionResult& result, const CallContext& context) {
   static auto& latency = get_latency_histogram("log_confirmation_seconds", "Time of a wait for the metadata log");
   const ScopedTimer timer(latency);
-  const std::shared_ptr<MemberTransport> transport = state_->get_transport();
-  MemberSelector& selector = transport->get_selector();
-  TRY(state_->confirmer({{result.revision, result.record_id}, selector.get_last_latency(), selector.get_recent_term()},
-                        context));
+  TRY(state_->confirmer(state_->make_awaited_record({result.revision, result.record_id}), context));
   state_->unconfirmed_record_count = 0;
   return {};
 }
@@ -298,6 +314,31 @@ Status EtcdClient::check_sequence(Sequence sequence, const CallContext& context)
 Status EtcdClient::check_no_rollback(Sequence sequence, const CallContext& context) {
   return rollback_check_ && get_format_version() >= kMinLogFormatVersion ? rollback_check_(sequence, context)
                                                                          : Status();
+}
+
+// Any later record will do, so the readers of a commit write nothing.
+Status EtcdClient::confirm_sequence(Sequence sequence, const CallContext& context) {
+  if (!state_->confirmer || get_format_version() < kMinLogFormatVersion) return {};
+  Get get = make_prefix_get(kLogRecordPrefix);
+  get.limit = 1;
+  get.min_mod_revision = sequence;
+  const TransactionResult result = TRY(execute({.on_success = {get}}, context));
+  for (const KeyValue& record : result.results.at(0)) {
+    const Status status =
+        state_->confirmer({{record.mod_revision, record.key.substr(std::strlen(kLogRecordPrefix))}}, context);
+    if (!has_error_code(status, ErrorCode::kConflict)) return status.transform_error(make_unconfirmed_error);
+  }
+  return KeyValueStore::confirm_sequence(sequence, context);
+}
+
+// Each call goes to another member than the last, and the hosts begin at different ones.
+Error EtcdClient::watch_keys(const WatchRequest& request, const CallContext& context) {
+  static std::atomic<size_t> next_index = net::get_jitter_generator()();
+  if (const Status status = state_->check_availability(); !status) return status.error();
+  const std::shared_ptr<MemberTransport> transport = state_->get_transport();
+  const std::vector<std::string>& endpoints = transport->get_endpoints();
+  const auto get_offset = [this] { return get_sequence_offset(); };
+  return run_watch_call(state_->http, endpoints.at(next_index++ % endpoints.size()), request, get_offset, context);
 }
 
 uint64_t EtcdClient::get_format_version() { return state_->get_generation().generation.min_format_version; }

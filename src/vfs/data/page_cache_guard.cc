@@ -99,10 +99,8 @@ Status PageCacheGuard::apply_writeback(ByteRange range, const Apply& apply) {
 }
 
 std::vector<ByteRange> PageCacheGuard::list_deferred_invalidations() {
-  std::vector<ByteRange> ranges;
   MutexLock lock(mutex_);
-  deferred_.visit(kAllOffsets, [&](ByteRange range, Covered) { ranges.push_back(range); });
-  return ranges;
+  return list_ranges(deferred_);
 }
 
 void PageCacheGuard::clear_deferred_invalidations() {
@@ -113,6 +111,16 @@ void PageCacheGuard::clear_deferred_invalidations() {
 bool PageCacheGuard::may_have_cached_pages(ByteRange range) {
   MutexLock lock(mutex_);
   return cached_.overlaps(range);
+}
+
+std::vector<ByteRange> PageCacheGuard::list_cached_ranges() {
+  MutexLock lock(mutex_);
+  return list_ranges(cached_);
+}
+
+uint64_t PageCacheGuard::count_cached_bytes() {
+  MutexLock lock(mutex_);
+  return cached_.byte_count();
 }
 
 uint64_t PageCacheGuard::find_cached_offset(uint64_t offset) {
@@ -147,6 +155,11 @@ std::vector<ByteRange> PageCacheGuard::list_mappable_ranges(ByteRange range) {
 uint64_t PageCacheGuard::count_mappable_bytes() {
   MutexLock lock(mutex_);
   return (mappable_ ? *mappable_ : cached_).byte_count();
+}
+
+void PageCacheGuard::forget_pages(ByteRange pages) {
+  MutexLock lock(mutex_);
+  cached_.erase(pages);
 }
 
 void PageCacheGuard::reset() {

@@ -29,6 +29,16 @@ std::string Handle::read_control_reply(ByteRange range) {
   return {};
 }
 
+Watch* Handle::get_watch() {
+  MutexLock lock(control_mutex_);
+  return watch_.get();
+}
+
+void Handle::set_watch_once(std::shared_ptr<Watch> watch) {
+  MutexLock lock(control_mutex_);
+  if (!watch_) watch_ = std::move(watch);
+}
+
 FileHandle::FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFile> file, const Caller& opener,
                        int open_flags, HandleMode mode, CacheGeneration generation, const OpenerFacts& opener_facts)
     : Handle(std::move(node)),
@@ -41,6 +51,7 @@ FileHandle::FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFil
   HandleSet& handles = get_node()->get_handles();
   MutexLock lock(handles.mutex_);
   handles.handles_.insert(this);
+  if (is_open_for_writing(open_flags)) ++handles.total_writer_count_;
 }
 
 FileHandle::~FileHandle() {
@@ -57,7 +68,7 @@ void FileHandle::mark_accessed() {
 
 void FileHandle::mark_mapped() {
   is_mapped_ = true;
-  get_file()->mark_mapped();
+  get_file()->mark_mapped(is_mappable());
 }
 
 Status FileHandle::check_usable() const {
