@@ -69,6 +69,7 @@ models.
 - [Choosing a peer](peer-selection.md)
 - [The peer cache on separate machines](fleet-reads.md)
 - [Trackers for the cluster, not for a file](chunk-trackers.md)
+- [Distributing a revision at link speed](peer-distribution.md)
 
 ## Metadata
 

@@ -7,7 +7,7 @@
 namespace sparsefs::simulator {
 
 // Many hosts read one revision through the peer cache. The links, the round trip, the store and the seed are those of
-// `fleet`. The product's trackers and upload policy decide; a chunk is forwarded as one piece, as it is from 7 Gbit/s
+// `fleet`. The product's trackers decide; a chunk is forwarded as one piece, as it is from 7 Gbit/s
 // on.
 struct DistributionScenario {
   Scenario fleet{.host_count = 2000, .host_link_gbit = 100};
