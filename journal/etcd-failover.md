@@ -96,6 +96,10 @@ its ping followed a read from the same pausing machine, and its period of 1 s re
 
 The detector of a pausing leader had the same fault, and once missed pauses of 0.25 s for a minute in its test. It now counts slow pings too; the table predates that.
 
+It also blamed the leader for a fault of the follower's own link. A follower whose link was cut for 0.15 s about twice a second took the leadership, lost it to the others
+after 8 s, and took it again a minute later. While it suspects the leader, a supervisor now pings another follower at the same time, and the leader must be slow four
+times as often. So a pausing leader stays while another follower is frozen or far away, or if there is no other.
+
 A run with 2,000 mounts on many machines, before these changes, showed two more costs. Each host found the dead log service by its own
 timeout, minutes later; a commit's transaction now reads the list of services. And no commit ended for 13 s, while etcd answered "too many requests". The
 likely cause is that every read went through the Raft log for 15 s, which only etcd before 3.4.20 now gets. That run was not repeated.

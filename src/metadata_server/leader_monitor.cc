@@ -101,9 +101,8 @@ class LeaderMonitor {
       if (leader_) sample_latency();
     }
     if (!leader_) return;
-    // etcd answers this without its disk or its Raft loop.
-    const Reply ping = start_request(http_, leader_->peer_address, {"GET", "/raft/probing"}, make_context());
-    const bool has_reply = wait_for_reply(ping, kSlowTickCount);
+    const Reply ping = start_ping(*leader_);
+    const bool has_reply = wait_for_leader_reply(ping);
     has_slow_ping_ |= !has_reply;
     has_prompt_ping_ |= has_answered_ping(ping);
     if (!has_answered_ping(ping)) replace_silent_leader(ping, has_reply ? kRefusedTickCount : kSilentTickCount);
@@ -120,6 +119,23 @@ class LeaderMonitor {
     return start_request(http_, client_address, etcd::make_probe_request(), make_context());
   }
 
+  // etcd answers this without its disk or its Raft loop.
+  Reply start_ping(const etcd::EtcdMember& member) const {
+    return start_request(http_, member.peer_address, {"GET", "/raft/probing"}, make_context());
+  }
+
+  // Returns whether `reply` is prompt. While the leader is suspected, a concurrent ping of another follower tests this
+  // machine's link. With no other follower, the link counts as slow.
+  bool wait_for_leader_reply(const Reply& reply) {
+    if (!pause_detector_.has_slow_leader_sample()) return wait_for_reply(reply, kSlowTickCount);
+    Reply ping;
+    if (!other_followers_.empty())
+      ping = start_ping(other_followers_[follower_ping_count_++ % other_followers_.size()]);
+    const bool has_reply = wait_for_reply(reply, kSlowTickCount);
+    has_slow_follower_ |= !ping.valid() || !(has_reply ? wait_for_reply(ping, kSlowTickCount) : is_ready(ping));
+    return has_reply;
+  }
+
   // Sets `leader_` if this member is a voter and another one leads.
   void follow_leader() {
     const Reply reply = start_probe(options_.client_address);
@@ -132,18 +148,20 @@ class LeaderMonitor {
     const auto leader = std::ranges::find(members, own->leader_id, &etcd::EtcdMember::id);
     if (leader == members.end()) return;
     leader_ = *leader;
+    other_followers_ = select_followers(select_followers(members, leader->id), own->member_id);
     pause_detector_ = {};
     has_prompt_ping_ = false;
   }
 
   // A status also waits while etcd syncs its database, so this finds a failing disk too.
   void sample_latency() {
-    const bool has_reply = wait_for_reply(start_probe(leader_->client_address), kSlowTickCount);
+    const bool has_reply = wait_for_leader_reply(start_probe(leader_->client_address));
     // A slow ping ends with its pause, so the status that follows it is usually fast.
     const bool is_slow = std::exchange(has_slow_ping_, false) || !has_reply;
     // A leader that is only far away never answers promptly.
-    if (!pause_detector_.add_sample(is_slow && is_own_member_prompt_ && has_prompt_ping_)) return;
-    if (SteadyClock::now() < next_transfer_time_) return;
+    const PauseDetector::Sample sample{is_slow && is_own_member_prompt_ && has_prompt_ping_,
+                                       std::exchange(has_slow_follower_, false)};
+    if (!pause_detector_.add_sample(sample) || SteadyClock::now() < next_transfer_time_) return;
     spdlog::warn("{} takes the leadership from {}, which keeps pausing", options_.name, leader_->name);
     pause_detector_ = {};
     if (!take_leadership(http_, options_, make_context())) return;
@@ -208,10 +226,13 @@ class LeaderMonitor {
   prometheus::Counter& replacement_count_ =
       get_counter("meta_leader_replacements", "Times that this node has acted against a silent or pausing etcd leader");
   std::optional<etcd::EtcdMember> leader_;
+  std::vector<etcd::EtcdMember> other_followers_;
   uint64_t ping_count_ = 0;
+  uint64_t follower_ping_count_ = 0;
   bool is_own_member_prompt_ = false;
-  bool has_prompt_ping_ = false;  // Of `leader_`.
-  bool has_slow_ping_ = false;    // Since the last sample.
+  bool has_prompt_ping_ = false;    // Of `leader_`.
+  bool has_slow_ping_ = false;      // Since the last sample.
+  bool has_slow_follower_ = false;  // Likewise.
   PauseDetector pause_detector_;
   Deadline next_transfer_time_;
 };

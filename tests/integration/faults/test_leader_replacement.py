@@ -81,6 +81,22 @@ def test_leader_that_keeps_pausing_briefly_is_replaced(members):
     etcd.assert_complete()
 
 
+def test_follower_with_slow_replies_from_every_member_does_not_become_the_leader(members):
+    """To the member that is never paused, this is the same as a fault of its own link."""
+    cluster, etcd, leader = members
+    observer, other_follower = list_followers(leader)
+    previous_count = cluster.read_node_log(observer).count("takes the leadership")
+    pids = [cluster.get_running_pids()[name] for name in (other_follower, leader)]
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        for signal_number, seconds in ((signal.SIGSTOP, 0.25), (signal.SIGCONT, 0.1)):
+            for pid in pids:
+                os.killpg(pid, signal_number)
+            time.sleep(seconds)
+    assert cluster.read_node_log(observer).count("takes the leadership") == previous_count
+    etcd.assert_complete()
+
+
 @pytest.mark.parametrize("paused", ["all", "followers", "one follower"])
 def test_pause_of_other_members_causes_no_election(members, paused):
     cluster, etcd, leader = members
