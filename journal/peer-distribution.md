@@ -68,6 +68,10 @@ sends wrong bytes gave 1.32, and 1.81 copies, because it had started first and i
 frozen and hosts that receive only 4 GiB/s, it takes 8.3 s. The simulator runs the product's tracker. The client is written a second time, the costs of a hop (4 ms) and
 of a lookup (10 µs) are guesses, and it has no connection setup, packet loss or slow peers. It is not calibrated.
 
+Hosts that serve nothing at first took any spare branch, and so ended it. With a quarter of 600 hosts in their puts, the tree was a chain 432 hosts deep, and the
+busiest uplink sent 1.48 copies. Keeping one branch for each 20 relays gives 94 and 1.51; for each 32 it gives 121 and 1.51, and keeping all gives 75 and 1.65.
+These are counts from `chunk_tracker_test`, and the results above predate the change.
+
 ## The tracker list
 
 A session ID now starts with the time, so key order is age, and etcd loads 64 keys and sorts nothing. One shared key was rejected: when it is stale, 2,000

@@ -14,6 +14,8 @@ constexpr Duration kShareLifetime = 2s;
 // logarithm of the number of hosts, and no uplink carries more than 1.125 copies.
 constexpr uint32_t kMinBranchDepth = 24;
 constexpr uint64_t kBranchInterval = 8;
+// A host that offers no copy ends the branch that it takes. One for this many relays is kept, which bounds the depth.
+constexpr size_t kRelaysPerBranch = 20;
 // Slow uplinks are used once the store has sent this many copies, and one more for each kHoldersPerStoreCopy holders.
 constexpr size_t kMinStoreCopyCount = 2;
 constexpr size_t kHoldersPerStoreCopy = 8;
@@ -39,8 +41,8 @@ class ChunkTracker::Assignment {
   // Returns the source of the start of `range`. Blocks that no host holds come from the store, and only those, so it
   // sends no block twice although clones need different parts of a chunk.
   Choice choose_source(ByteRange range) {
-    // A requester that offers no copy leaves the end of the chain to those that do.
-    if (is_relay_ || entry_.offers.size() > 1) {
+    // A requester that offers no copy leaves the ends of the chains to those that do.
+    if (is_relay_ || entry_.offers.size() > 1 + entry_.relay_count / kRelaysPerBranch) {
       if (const std::optional<Choice> choice = take_offer(range)) return *choice;
     }
     const Scan scan = scan_holders(range);

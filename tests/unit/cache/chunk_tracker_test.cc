@@ -82,6 +82,13 @@ TEST_F(ChunkTrackerTest, HostsWithPutsServeNothingAndTheOthersShareTheirPart) {
   for (int index = 0; index < 32; ++index) EXPECT_LE(copies[format_host(index)], index % 8 == 7 ? 0 : 1.3) << index;
 }
 
+TEST_F(ChunkTrackerTest, HostsWithPutsDoNotDeepenTheTreesOf600Hosts) {
+  auto copies = distribute_chunks(600, [](int index) { return index % 4 == 3 ? 0 : kFullShare; });
+  EXPECT_NEAR(copies[""], 1, 0.001);
+  for (int index = 0; index < 600; ++index) EXPECT_LE(copies[format_host(index)], index % 4 == 3 ? 0 : 1.7) << index;
+  EXPECT_LE(max_depth_, 100);
+}
+
 TEST_F(ChunkTrackerTest, SlowHostServesOnlyItsShare) {
   EXPECT_NEAR(distribute_chunks(16, [](int index) { return index == 8 ? 30 : kFullShare; })[format_host(8)], 0.3, 0.1);
 }
