@@ -8,7 +8,6 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
@@ -21,6 +20,7 @@ from support.maintenance_support import (
     assert_committed,
     collect_garbage,
     commit_deltas,
+    flip_stored_bit,
     get_maintenance_metric,
     measure_stored_bytes,
     run_fsck,
@@ -300,18 +300,15 @@ def test_backup_in_a_second_etcd_cluster_can_be_checked_and_deletes_nothing(manu
             assert result.returncode == 1 and "metadata log" in result.stderr
 
 
-def destroy_large_chunks(cluster):
-    """Leaves the tree nodes, which are small, intact."""
+def destroy_data_chunk(cluster, contents):
+    """Damages the same byte of each copy, since a reader can combine the intact blocks of different copies."""
     if cluster.minio:
         for key, size in cluster.minio.list_objects().items():
             if size > MIB:
                 cluster.minio.send_request("DELETE", key)
         return
     for store in cluster.list_nodes("store"):
-        for path in Path(store["data_dir"]).glob("data.*"):
-            with path.open("r+b") as file:
-                for offset in range(MIB, path.stat().st_size, 4 * MIB):
-                    os.pwrite(file.fileno(), b"bit rot", offset)
+        flip_stored_bit(cluster, store["name"], contents[MIB : MIB + 64])
 
 
 def test_good_copy_repairs_a_damaged_file_and_is_not_uploaded_over_an_intact_one(manual_cluster):
@@ -320,7 +317,7 @@ def test_good_copy_repairs_a_damaged_file_and_is_not_uploaded_over_an_intact_one
     path.write_bytes(contents)
     assert manual_cluster.get_stats(0)["unchanged_bytes"] == len(contents)
 
-    destroy_large_chunks(manual_cluster)
+    destroy_data_chunk(manual_cluster, contents)
     assert {entry["state"] for entry in run_fsck(manual_cluster)} == {"unreadable"}
     path.write_bytes(contents)
     assert_committed(manual_cluster, "file", contents)

@@ -7,6 +7,9 @@ from pathlib import Path
 
 from support.cold_files import compute_digest
 
+# Their sizes do not depend on the stored chunks, and a node writes some of them only seconds after its start.
+FIXED_FILES = {"anchor", "anchor.written", "probe", "recovery.json", "recovery.json.spare"}
+
 
 def collect_garbage(cluster, *arguments):
     return json.loads(cluster.run_with_config("gc", "--json", *arguments).stdout)
@@ -22,13 +25,13 @@ def run_fsck(cluster):
 
 
 def measure_stored_bytes(cluster):
-    """Returns the bytes on the store nodes' disks, per copy of a cluster with three copies, without the anchor."""
+    """Returns the bytes on the store nodes' disks, per copy of a cluster with three copies, without FIXED_FILES."""
     if cluster.minio:
         return sum(size for key, size in cluster.minio.list_objects().items() if not key.endswith("/anchor"))
     total = 0
     for node in cluster.list_nodes("store"):
         for directory, _, names in os.walk(node["data_dir"]):
-            for name in set(names) - {"anchor", "anchor.written"}:
+            for name in set(names) - FIXED_FILES:
                 try:
                     total += (Path(directory) / name).stat().st_blocks * 512
                 except FileNotFoundError:
