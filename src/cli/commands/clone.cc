@@ -51,21 +51,30 @@ class CloneCommand : public Command {
     if (S_ISDIR(attributes.st_mode) && !target_path_.has_filename()) target_path_ = target_path_.parent_path();
     TRY(check_target(target_path_, attributes.st_dev));
     if (S_ISDIR(attributes.st_mode)) return clone_tree(source_path_, target_path_, stop_token);
-    // TARGET appears whole or not at all.
-    const std::filesystem::path temporary_path = target_path_.parent_path() / (".clone-" + generate_random_id());
-    File target = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, attributes.st_mode & 0777));
-    Status status = fill_clone(source, std::move(target), temporary_path, stop_token);
-    if (status && renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, target_path_.c_str(), RENAME_NOREPLACE) != 0) {
-      status = make_system_error("cannot create " + target_path_.string());
-    }
-    if (!status) unlink(temporary_path.c_str());
-    return status;
+    if (TRY(create_clone(source, attributes.st_mode & 0777, /*may_share_tree=*/true, stop_token))) return {};
+    TRY(create_clone(source, attributes.st_mode & 0777, /*may_share_tree=*/false, stop_token));
+    return {};
   }
 
  private:
+  // TARGET appears whole or not at all. Returns false, and creates nothing, if the revision whose tree it would share
+  // has left the history. The handle `source` still pins its chunks.
+  Result<bool> create_clone(const File& source, mode_t mode, bool may_share_tree,
+                            const std::stop_token& stop_token) const {
+    const std::filesystem::path temporary_path = target_path_.parent_path() / (".clone-" + generate_random_id());
+    File target = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
+    Result<bool> result = fill_clone(source, std::move(target), temporary_path, may_share_tree, stop_token);
+    if (result.value_or(false) &&
+        renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, target_path_.c_str(), RENAME_NOREPLACE) != 0) {
+      result = make_system_error("cannot create " + target_path_.string());
+    }
+    if (!result.value_or(false)) unlink(temporary_path.c_str());
+    return result;
+  }
+
   // If SOURCE gets a commit during the copy, the origin is outdated, and a merge fails.
-  Status fill_clone(const File& source, File clone, const std::filesystem::path& clone_path,
-                    const std::stop_token& stop_token) const {
+  Result<bool> fill_clone(const File& source, File clone, const std::filesystem::path& clone_path, bool may_share_tree,
+                          const std::stop_token& stop_token) const {
     TRY(copy_user_attributes(source, source_path_, clone, clone_path));
     // A mount of 0.4.0 refuses the query.
     auto origin = fuse::query_open_file(source, source_path_, {{"command", "edit"}, {"action", "get_origin"}});
@@ -73,13 +82,18 @@ class CloneCommand : public Command {
       origin->update({{"command", "edit"}, {"action", "set_origin"}});
       TRY(fuse::query_open_file(clone, clone_path, *origin));
     }
-    if (!origin || (*origin)["can_share"] != true) return clone_contents(source, source_path_, clone, stop_token);
+    if (!may_share_tree || !origin || (*origin)["can_share"] != true) {
+      TRY(clone_contents(source, source_path_, clone, stop_token));
+      return true;
+    }
     struct stat attributes{};
     if (fstat(clone.descriptor(), &attributes) != 0) return make_system_error("fstat");
     clone = File();  // An open handle would hold this host at the empty revision.
-    TRY(fuse::query_open_file(source, source_path_,
-                              {{"command", "edit"}, {"action", "share_origin"}, {"clone", attributes.st_ino}}));
-    return {};
+    const nlohmann::json reply = TRY(fuse::exchange_query(
+        source, source_path_, {{"command", "edit"}, {"action", "share_origin"}, {"clone", attributes.st_ino}}));
+    if (reply.contains("result")) return true;
+    if (reply.value("code", "") == "not_found") return false;
+    return make_error(ErrorCode::kIo, "{}: {}", source_path_.string(), reply.value("error", ""));
   }
 
   std::filesystem::path source_path_;

@@ -9,6 +9,7 @@
 #include "metadata/history/history.h"
 #include "metadata/history/revision_replacement.h"
 #include "metadata/session/etcd_session.h"
+#include "metadata/session/pin_registry.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -58,11 +59,21 @@ Result<BatchResult> HeadCompactor::run_batch(metadata::InodeId id, etcd::Sequenc
   const CallContext context = contexts_.make_context();
   metadata::PinnedInode source =
       TRY(branch_tip != 0 ? session_.pin_history(id, branch_tip, context) : session_.pin_head(id, {}, context));
+  const etcd::Compare is_registered = source.pin->get_state().handle->get_registration().make_condition();
+  const Result<BatchResult> result = run_pinned_batch(id, std::move(source), branch_tip == 0, on_applied);
+  if (!has_error_code(result, ErrorCode::kCorrupt)) return result;
+  // A fencing removes the pins, so a chunk that is missing after it is no loss.
+  if (TRY(etcd_.execute({{is_registered}}, contexts_.make_context())).succeeded) return result;
+  return make_error(ErrorCode::kFenced, "this process was fenced during the batch, which removed its pins");
+}
+
+Result<BatchResult> HeadCompactor::run_pinned_batch(metadata::InodeId id, metadata::PinnedInode source,
+                                                    bool is_from_head, const std::function<void()>& on_applied) {
   format::CompactionPlan plan = TRY(plan_batch(source.inode.head.revision));
   const BatchResult result{plan.backlog_bytes - plan.batch_bytes, plan.is_empty() && plan.is_partial()};
   if (plan.is_empty()) return result;
   Batch batch = TRY(copy_batch(id, source.inode.head.revision, std::exchange(plan, {})));
-  batch.is_from_head = branch_tip == 0;
+  batch.is_from_head = is_from_head;
   source.pin.reset();
   TRY(publish_batch(batch, on_applied));
   get_counter("compaction_batches", "Batches that compaction finished").Increment();

@@ -50,6 +50,8 @@ class HeadCompactor {
     bool is_inherited = false;  // The head already had the batch, and was not replaced.
   };
 
+  Result<BatchResult> run_pinned_batch(metadata::InodeId id, metadata::PinnedInode source, bool is_from_head,
+                                       const std::function<void()>& on_applied);
   // Leaves out the copies for which the store has no space to spare.
   Result<format::CompactionPlan> plan_batch(const format::Revision& revision);
   // Hosts whose cycles overlap each build on their own last commit, so a file has several branches that take turns as

@@ -2,6 +2,8 @@
 
 import json
 import os
+import subprocess
+import sys
 
 import pytest
 
@@ -81,3 +83,30 @@ def test_parts_of_a_temporary_file_evict_no_checkpoint(start_cluster):
         temporary_path.replace(path)
     cluster.run_with_config("gc")
     assert [entry["size"] for entry in cluster.get_log(path)] == [4, 4, len(b"checkpoint")]
+
+
+COMMIT_LOOP = """
+import itertools, os, sys, time
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
+for step in itertools.count():
+    os.pwrite(descriptor, bytes([step % 256]) * 8192, 0)
+    os.fsync(descriptor)
+    time.sleep(0.01 * (step % 8))
+"""
+
+
+def test_clone_succeeds_while_the_revision_of_its_source_is_trimmed(start_cluster):
+    cluster = start_cluster(meta=1, config={"maintenance.interval": "10ms", "maintenance.keep_revisions": 1})
+    source = cluster.mounts[0] / "model"
+    source.write_bytes(bytes(8192))
+    names = [f"clone-{index}" for index in range(80)]
+    with subprocess.Popen([sys.executable, "-c", COMMIT_LOOP, cluster.mounts[1] / "model"]) as writer:
+        try:
+            for name in names:
+                cluster.run("clone", source, source.with_name(name))
+        finally:
+            writer.kill()
+    clones = {(cluster.mounts[1] / name).read_bytes() for name in names}
+    assert len(clones) > 1
+    assert all(contents == contents[:1] * 8192 != b"" for contents in clones)
+    assert sorted(os.listdir(source.parent)) == sorted([*names, "model"])

@@ -3,6 +3,7 @@
 #include "maintenance/compaction/head_compactor.h"
 #include "maintenance/compaction/history_compactor.h"
 #include "maintenance/memory_cluster.h"
+#include "metadata/session/host_fencing.h"
 #include "support/random_chunk.h"
 
 namespace sparsefs::maintenance {
@@ -64,6 +65,7 @@ class MissingSourceTest : public testing::TestWithParam<ErrorCode>, protected Me
     etcd::Sequence last_branch_sequence = 0;
     return HeadCompactor(cold_services_).examine_head(id, head, last_branch_sequence);
   }
+  Result<BatchResult> run_batch() { return HeadCompactor(cold_services_).run_batch(id, 0); }
   Result<CompactionOutcome> examine_history() {
     format::DuplicateRatios ratios;
     return compact_history(cold_services_, id, ratios);
@@ -94,6 +96,14 @@ TEST_P(MissingSourceTest, LossInARetainedRevisionIsAFailure) {
   const ErrorCode expected_code = GetParam() == ErrorCode::kUnavailable ? GetParam() : ErrorCode::kCorrupt;
   EXPECT_TRUE(has_error_code(examine_head(), expected_code));
   EXPECT_TRUE(has_error_code(examine_history(), expected_code));
+  EXPECT_TRUE(has_error_code(run_batch(), expected_code));
+}
+
+TEST_P(MissingSourceTest, BatchOfAFencedProcessReportsNoLoss) {
+  fail_reads([&] {
+    while (!unwrap(metadata::fence_host(etcd, unwrap(metadata::list_hosts(etcd, context)).at(0), context))) continue;
+  });
+  EXPECT_TRUE(has_error_code(run_batch(), GetParam() == ErrorCode::kUnavailable ? GetParam() : ErrorCode::kFenced));
 }
 
 INSTANTIATE_TEST_SUITE_P(StoreErrors, MissingSourceTest,
