@@ -103,6 +103,12 @@ a replacement is conditional on the head and on the pins, as before.
 `python -m bench.time_compaction backlog`, with a link of 200 Mbit/s for each process, on a loaded machine: 48 files took one process 63.8, 63.3 and 61.8 s,
 and four 17.3, 18.0 and 17.1 s, which is 3.5 to 3.7 times as fast. Without a link limit, one copied 1.3 GiB of such small files in 9.8 s and 7.5 CPU-seconds.
 
+## A batch that lacked a source chunk
+
+In a run that paused maintenance processes for up to 25 s, with a `fence_timeout` of 15 s, one batch failed with "no store node has chunk". The process had been fenced
+during its pause, which removes its pins, and another had compacted and collected the file. A pause in the middle of a batch repeated that in two of two runs, and in neither of two with the
+default timeout. Nothing was lost, but the message read like a loss, so such a batch now reports the fencing.
+
 ## What stands in the way
 
 - Every process still marks the whole filesystem, so adding processes multiplies that work. The compactor learns the stored bytes of its files from its own marks.
