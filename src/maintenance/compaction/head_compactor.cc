@@ -60,7 +60,7 @@ Result<BatchResult> HeadCompactor::run_batch(metadata::InodeId id, etcd::Sequenc
   metadata::PinnedInode source =
       TRY(branch_tip != 0 ? session_.pin_history(id, branch_tip, context) : session_.pin_head(id, {}, context));
   const etcd::Compare is_registered = source.pin->get_state().handle->get_registration().make_condition();
-  const Result<BatchResult> result = run_pinned_batch(id, std::move(source), branch_tip == 0, on_applied);
+  Result<BatchResult> result = run_pinned_batch(id, std::move(source), branch_tip == 0, on_applied);
   if (!has_error_code(result, ErrorCode::kCorrupt)) return result;
   // A fencing removes the pins, so a chunk that is missing after it is no loss.
   if (TRY(etcd_.execute({{is_registered}}, contexts_.make_context())).succeeded) return result;
