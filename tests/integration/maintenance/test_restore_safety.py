@@ -55,6 +55,7 @@ def test_generation_after_two_rollbacks_and_a_loss_is_the_highest(cluster):
     restore_metadata(cluster, "--from-store", "--id", backup_id)
     assert read_generation(cluster)["sequence_offset"] > previous_offset
     assert (cluster.mounts[0] / "model").read_bytes() == contents
+    assert_committed(cluster, "model", contents)  # mount-0 has its own upload in memory.
 
 
 @pytest.mark.format_4
