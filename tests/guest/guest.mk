@@ -10,7 +10,7 @@ GUEST_TESTS ?= $(addprefix tests/integration/,semantics/test_unfinished_saves.py
   faults/test_untraceable_callers.py semantics/test_unusual_callers.py \
   $(patsubst %,semantics/test_%.py,flush kernel_interface page_cache mixed_operations truncation refusals locks killed_writers \
   lock_coverage restarted_jobs page_prefill readers_beside_writers calls_without_changes kernel_size mapped_stores \
-  backing_mount store_attribution mappings_and_exits locks_beside_edits))
+  backing_mount changed_pages store_attribution mappings_and_exits locks_beside_edits))
 # These are too slow under emulation, or need more requests than one store node gets.
 GUEST_EXCLUDED_TESTS := many_failed_flushes or under_lock_file or failed_puts_are_retried or maintenance_releases \
   or more_cached_ranges or blocked_writers

@@ -307,3 +307,14 @@ def test_open_needs_no_store(testbed, reader):
         file = open(reader / "model", "rb")
     with file:
         assert_same_bytes(file.read(), contents)
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="journal/bugs/kept-pages-refuse-first-lock.md")
+def test_first_lock_after_an_open_that_kept_pages_moves_to_the_head(testbed):
+    contents = testbed.publish_file()
+    assert_same_bytes((testbed.local / "model").read_bytes(), contents)
+    write_at(testbed.remote / "model", 0, b"first")
+    with open(testbed.local / "model", "r+b", buffering=0) as file:
+        write_at(testbed.remote / "model", 0, b"second")
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert file.read(6) == b"second"
