@@ -83,10 +83,22 @@ In the first series publishing took 0.90 s against 0.79, but there it followed f
 - **The send without a copy** saves the kernel's zeroing and copying of cold socket pages. When the receiver frees them promptly they are cheap, and the gain disappears.
   It would also need a pool that holds only ciphertext, since the kernel can read a page after its request has failed. Measure it again on a real network card.
 
+## The result
+
+A third series, of the final code, which also keeps recent uploads in memory.
+
+| Case | Release 0.4.0 | Now | Ratio | Goal |
+|---|---|---|---|---|
+| Random data, GiB/s | 2.00 (1.86-2.00) | 4.80 (4.77-4.80) | 2.40 | 2.5 |
+| bf16, GiB/s | 1.95 (1.91-1.96) | 4.90 (4.61-5.03) | 2.51 | 2.5 |
+| Dropping nodes, GiB/s, over the inline pipeline's 8.40 (8.04-8.85) | | 6.68 (6.67-6.68) | 0.80 | 0.75 |
+| Beside an idle reader, a mapping and a scanning reader, over the cycle alone | | 4.70, 4.72, 4.24 | 0.98, 0.98, 0.88 | 0.9 |
+| 200,000 tiny writes, s | 25.4 (22.2-28.1) | 3.43 (3.02-3.56) | 7.4 | 10 |
+| The same with `mount.passthrough = false` | | 9.65 (9.31-10.29) | 2.6 | 2 |
+
 ## What stands in the way
 
-The cycle has 2.4 times the old rate with random data and 2.5 times with bf16. With dropping nodes it has 0.79 of the fastest pipeline, which itself stays below 8.5 GiB/s here.
-**The goal of 2.3 s/GiB is missed, at 2.95.** The pipeline, which does only the work for each byte, takes 2.59 (2.49-2.62) beside sinks that decrypt.
+The tiny writes were not profiled. **The goal of 2.3 s/GiB is missed, at 3.05.** The pipeline, which does only the work for each byte, takes 2.59 (2.49-2.62) beside sinks that decrypt.
 
 1. **AES-GCM is 30% of all CPU time.** OpenSSL 3.6 uses the wide AES instructions only with AVX-512, which Zen 3 lacks. On a loaded Zen 5 a record took 0.8 µs with them and 3.3 to 5.8 µs
    without. conda-forge has neither isa-l_crypto nor intel-ipsec-mb, and we did not write a cipher.
