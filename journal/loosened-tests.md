@@ -177,10 +177,12 @@ Language models that had not changed these tests found them less strict than bef
 
 Two changes have no review: `test_policies_hold_across_a_handover`, and `test_unsearchable_root.py`, which replaces two tests.
 
-These have no review either:
+A language model that had not changed the following found them as strict as before, or replaced by a test that is:
 
 | Test | Change |
 |---|---|
 | `test_sync_after_close_never_publishes_over_a_later_commit`, `test_closed_file_outlasts_an_outage_shorter_than_the_io_timeout` | They check the head through another mount, and a plain `write`, again |
 | `test_edit_makes_one_synced_revision_of_the_same_file` | It no longer expects a `chmod` of the working copy to be dropped |
 | `test_close_publishes_a_repeated_or_continued_save` | Its edit in place, which expected the old head, is now `test_first_save_that_lacks_a_closed_edit_is_not_read` |
+| `test_new_file_that_is_sized_and_then_filled_is_published`, and three expected failures of directory edits | They assert the contents or the error number, where they accepted several outcomes |
+| `test_read_of_a_collected_chunk...`, `test_put_is_read_back_only_if...`, `Cluster.kill` | See [unreliable tests](unreliable-tests.md). The second no longer sees the anchor's objects |

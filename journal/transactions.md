@@ -78,6 +78,7 @@ All 19 programs of `test_edit_programs.py` leave the old contents when they are 
 `edit` ignored locks, so a holder that wrote on the old base reverted it. Refusing that holder's commit would fail a correct program, and waiting for
 the lock would only end in a moved head. So the commit of an edit is conditional on there being no write lock but its caller's. In that case the host's locked
 file moves to the new head as at a lock call. If the holder has already read it, its later commit gives `ESTALE`.
+At first only the locking thread counted as that caller, which failed an asynchronous save. Now each thread of its process does.
 
 ## Attributes of a working copy
 

@@ -21,6 +21,8 @@ transaction, which fails the exchange. So a dead publisher blocks nobody, and it
 
 **Cost.** One condition for each commit and each changed directory. A publication reads its trees twice more, and writes one transaction for each 120 inodes.
 
+**Mistake.** `filelock` truncates its file, so the unlock of a lock file in the tree gave `ESTALE` after the edit had been published. The truncation of an empty file is now allowed there.
+
 **What remains.** If the mount dies between the exchange and the marks of an edit with `--replace`, the edit reports an unknown outcome, and the replaced tree stays writable.
 
 **Tests.** `test_writers_beside_edits.py`.

@@ -30,3 +30,4 @@ Two simpler rules were also built: one omitted writes from an unlock, and one pu
 
 **That pair now has tests,** so this is a limit. In `test_unlock_publishes_the_finished_stores_of_a_living_worker` and `test_unlock_publishes_the_finished_writes_of_a_worker_that_closed_a_duplicate`, no change arrives
 under the lock, and the unlock must commit. Their calls are those of the expected failures, with other bytes. The untried rule was therefore not built: it would drop those commits with no error.
+A third model compared the calls of both pairs, and accepted the proof.

@@ -24,3 +24,4 @@ outage delay them without bound, while etcd shows the name. And to publish them 
 
 **Fix for `commit=always`.** A file that was created with `O_EXCL`, has at most one page and no committed byte, is committed within 0.5 s. Larger saves get no further revision
 (`test_other_host_reads_the_owner_of_an_open_marker_with_commit_always`). What remains is the limit above: the default policy, and a commit that takes over 1.5 s.
+A third model accepted that proof.

@@ -1,6 +1,7 @@
 #include "support/etcd_fixture.h"
 
 #include "etcd/grpc_call.h"
+#include "etcd/restore_generation.h"
 #include "etcd/rpc_fields.h"
 #include "metadata/keys.h"
 #include "metadata/locks/lock_keys.h"
@@ -124,8 +125,14 @@ void FaultProxy::replay_writes(bool includes_deletions) {
 }
 
 MetadataTest::MetadataTest() {
-  unwrap(etcd.execute({.on_success = {etcd::make_prefix_delete(metadata::keys::kAll)}}, context));
+  // The keys of an earlier test's restore would hold the format version down. The test's clients must not see them.
+  etcd::EtcdClient cleaner{*server.http, {{server.options.client_address}}};
+  unwrap(cleaner.execute(
+      {.on_success = {etcd::make_prefix_delete(metadata::keys::kAll), etcd::make_prefix_delete("sparsefs-lock/"),
+                      etcd::Delete{metadata::keys::kRestoreEndTime}, etcd::Delete{etcd::kRestoreGenerationKey}}},
+      context));
   names = unwrap(metadata::Namespace::open(etcd, context));
+  EXPECT_EQ(etcd.get_format_version(), etcd::kSupportedFormatVersion);
 }
 
 TestEtcd& MetadataTest::get_shared_etcd() {

@@ -106,6 +106,7 @@ struct GroupWriter {
       std::ranges::move(update->conditions, std::back_inserter(batch.conditions));
       std::ranges::move(update->writes, std::back_inserter(batch.writes));
       ++count;
+      if (created.request->needs_distinct_sequences && S_ISREG(created.inode.mode)) break;
     }
     if (TRY(applier.apply(std::move(batch), context))) return count;
     etcd::Transaction check{inodes.front().request->tree.retention_conditions};

@@ -20,6 +20,9 @@ struct CloneRequest {
   InodeId top_id = 0;  // The ID of the top's clone.
   // Empty, or for each entry a regular file whose history its clone continues, or 0.
   std::vector<InodeId> predecessor_ids;
+  // Each regular file gets its own transaction. A history has one revision for each sequence, so a rename of one clone
+  // over another of the same transaction would drop the replaced revision.
+  bool needs_distinct_sequences = false;
 };
 
 // Creates copies of trees that share the chunks of their sources, with many inodes in each etcd transaction. It never

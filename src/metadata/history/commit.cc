@@ -211,7 +211,7 @@ class Committer {
     conditions.push_back(etcd::require_present(keys::format_head(target_.inode_id)));
     conditions.push_back(etcd::require_absent(get_history_key()));
     if (requires_lock()) conditions.push_back(make_lock_condition());
-    if (!request_.is_draft) conditions.push_back(etcd::require_no_keys(format_replacement_marks(target_.inode_id)));
+    if (!ignores_marks_) conditions.push_back(etcd::require_no_keys(format_replacement_marks(target_.inode_id)));
     if (request_.extension) std::ranges::copy(request_.extension->conditions, std::back_inserter(conditions));
     return conditions;
   }
@@ -306,6 +306,15 @@ class Committer {
     return std::nullopt;
   }
 
+  // An empty file of a replaced tree stays empty, so its truncation, as by the holder of a lock file, loses nothing.
+  Status revoke_marks(std::span<const etcd::KeyValue> marks, const etcd::KeyValue* head) {
+    Status status = revoke_replacement_marks(etcd_, marks, context_);
+    ignores_marks_ = has_error_code(status, ErrorCode::kStale) && request_.revision.size == 0 && head != nullptr &&
+                     TRY(decode_commit(*head)).entry.head.revision.size == 0;
+    if (ignores_marks_) return {};
+    return status;
+  }
+
   Result<CommitTarget> choose_target() {
     const std::string entry_key = keys::format_entry(request_.fallback_name);
     etcd::Transaction read;
@@ -317,7 +326,7 @@ class Committer {
     const auto guarded_entry = read.add_get({keys::format_entry(request_.guarded_name)});
     const auto result = TRY(etcd_.execute(read, context_));
     if (!result.succeeded) return make_error(ErrorCode::kStale, "the lock on inode {} was lost", base_.inode_id);
-    if (!request_.is_draft) TRY(revoke_replacement_marks(etcd_, result.get_keys(marks), context_));
+    if (!request_.is_draft) TRY(revoke_marks(result.get_keys(marks), result.find_key(head)));
     if (requires_base()) {
       const etcd::KeyValue* stored = result.find_key(head);
       if (stored == nullptr || !is_base(TRY(decode_commit(*stored)).entry.head)) {
@@ -501,6 +510,7 @@ class Committer {
   PinUpdater pin_;
   const BasePinState& base_;  // Follows the changes of `pin_`.
   CommitTarget target_;
+  bool ignores_marks_ = request_.is_draft;
   std::optional<CommitWaiter> waiter_;
   etcd::Sequence start_revision_ = 0;     // Not below the revision of any write that preceded this call. 0 until known.
   etcd::Sequence location_revision_ = 0;  // Of keys::kS3Location at the last failed attempt.

@@ -112,9 +112,11 @@ Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& n
 }
 
 // The collection of an edit removes all that is in it, with no check of permissions. Only a publication can change the
-// directory of an edit.
+// directory of an edit. And only a publication ends the working policy of a tree.
 Status check_directory_move(NamespaceTransaction& transaction, const Inode& directory, InodeId destination_id) {
   const InodeId edit_id = TRY(transaction.require_outside(directory.id, destination_id));
+  if (edit_id == 0 && find_reference_directory(directory))
+    return make_error(ErrorCode::kUnsupported, "directory {} cannot be moved out of its edit", directory.id);
   if (edit_id == 0 || edit_id == destination_id) return {};
   const InodeId source_edit_id = TRY(transaction.require_outside(directory.id, directory.parent));
   if (source_edit_id == edit_id || source_edit_id == directory.parent) return {};

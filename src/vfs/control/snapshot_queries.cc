@@ -5,6 +5,7 @@
 #include "etcd/etcd_gateway.h"
 #include "format/byte_codec.h"
 #include "maintenance/backup/snapshot_manager.h"
+#include "metadata/edit/edit_names.h"
 #include "vfs/flush/first_save.h"
 #include "vfs/flush/subtree_filter.h"
 
@@ -90,7 +91,7 @@ Result<json> SnapshotQueries::identify_inode(KernelInodeKind kind, const Inode& 
               {"snapshot", snapshot_id},
               {"sequence", stored.head.sequence},
               {"policy", metadata::format_policy_values(stored.policy)},
-              {"own_policy", metadata::format_policy_values(stored.own_policy)}};
+              {"own_policy", metadata::format_policy_values(metadata::get_published_policy(stored))}};
 }
 
 Result<json> SnapshotQueries::hash_file(KernelInodeKind kind, const Inode& inode, const CallContext& context) {

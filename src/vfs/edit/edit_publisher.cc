@@ -99,7 +99,8 @@ Result<InodeId> create_result(const EditCall& call, std::span<const Part> parts,
                                  metadata::make_result_name(call.edit.id, id), parent.policy, id};
   TRY(call.check_source(request.tree));
   for (const metadata::TreeEntry& entry : request.tree.entries) TRY(metadata::check_no_lost_write(entry.inode));
-  remove_working_attributes(request.tree);
+  set_published_attributes(request.tree, parent);
+  request.needs_distinct_sequences = true;
   Inode& top = request.tree.entries.front().inode;
   if (parts.size() > 1) {
     top.head = {};

@@ -11,12 +11,17 @@ namespace {
 
 constexpr Duration kReleaseTimeout{2000};
 
+std::vector<metadata::GuardLock> list_caller_locks(const EditCall& call, InodeId id) {
+  GuardLockTable& table = call.mount.file_locks.get_guard_locks();
+  std::vector<metadata::GuardLock> locks = table.list_held_locks(call.caller.thread_id);
+  if (const auto lock = table.find_process_lock(id, call.caller.thread_id)) locks.push_back(*lock);
+  return locks;
+}
+
 }  // namespace
 
 TargetLocks::TargetLocks(const EditCall& call, InodeId id)
-    : call_(call),
-      id_(id),
-      held_locks_(call.mount.file_locks.get_guard_locks().list_held_locks(call.caller.thread_id)) {}
+    : call_(call), id_(id), held_locks_(list_caller_locks(call, id)) {}
 
 etcd::Compare TargetLocks::make_condition() const {
   const std::string prefix = metadata::format_kind_prefix(id_, metadata::LockKind::kExclusive);

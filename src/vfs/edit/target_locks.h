@@ -5,7 +5,7 @@
 namespace sparsefs::vfs {
 
 // Keeps the commit of an edit from falling inside the update of a lock's holder, which would then revert it. The caller
-// of the edit may be that holder, in the sense of GuardLockTable::list_held_locks().
+// of the edit may be that holder, in the sense of GuardLockTable::list_held_locks(), or another of its threads.
 class TargetLocks {
  public:
   TargetLocks(const EditCall& call, InodeId id);

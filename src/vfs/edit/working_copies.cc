@@ -202,13 +202,15 @@ Result<TreeState> read_source(const EditCall& call, KernelInodeKind kind, const 
   return tree;
 }
 
-void remove_working_attributes(TreeState& tree) {
+void set_published_attributes(TreeState& tree, const Inode& parent) {
+  const std::optional<InodeId> outer_reference_id = metadata::find_reference_directory(parent);
   for (TreeEntry& entry : tree.entries) {
     Inode& inode = entry.inode;
     inode.extended_attributes.erase(metadata::kPreviousAttribute);
     inode.extended_attributes.erase(metadata::kReferenceAttribute);
     if (S_ISDIR(inode.mode)) inode.own_policy = metadata::get_published_policy(inode);
     inode.extended_attributes.erase(kWorkingCopyAttribute);
+    if (outer_reference_id) add_working_attributes(inode, *outer_reference_id);
   }
 }
 

@@ -17,7 +17,8 @@ Status create_working_copies(const EditCall& call, const std::optional<metadata:
 Result<metadata::TreeState> read_source(const EditCall& call, KernelInodeKind kind, const Inode& inode,
                                         SnapshotView& snapshots);
 
-// Undoes what create_working_copies() has changed in the attributes.
-void remove_working_attributes(metadata::TreeState& tree);
+// Undoes what create_working_copies() has changed in the attributes. If `parent`, the directory that gets `tree`, is in
+// another edit, then `tree` becomes a part of that working copy.
+void set_published_attributes(metadata::TreeState& tree, const Inode& parent);
 
 }  // namespace sparsefs::vfs

@@ -124,6 +124,7 @@ struct SavedFileHandle {
   bool has_taken_non_sqlite_lock = false;
   bool is_revoked = false;
   bool has_lost_changes = false;
+  bool may_lack_edit = false;
 };
 
 struct SavedDirectoryHandle {

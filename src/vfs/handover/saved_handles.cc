@@ -57,7 +57,8 @@ SavedFileHandle FileHandle::export_state(ObjectTables& tables) {
           .has_taken_range_lock = has_taken_range_lock_,
           .has_taken_non_sqlite_lock = has_taken_non_sqlite_lock_,
           .is_revoked = is_revoked_,
-          .has_lost_changes = has_lost_changes_};
+          .has_lost_changes = has_lost_changes_,
+          .may_lack_edit = may_lack_edit_};
 }
 
 FileHandle::FileHandle(const SavedFileHandle& saved, const ObjectTables& tables)
@@ -75,6 +76,7 @@ FileHandle::FileHandle(const SavedFileHandle& saved, const ObjectTables& tables)
   has_taken_non_sqlite_lock_ = saved.has_taken_non_sqlite_lock;
   is_revoked_ = saved.is_revoked;
   has_lost_changes_ = saved.has_lost_changes;
+  may_lack_edit_ = saved.may_lack_edit;
 }
 
 // Not carried: prefetch_ is read again, and the next page sets page_memory_ and is_over_limit_. Without

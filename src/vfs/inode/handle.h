@@ -110,7 +110,7 @@ class FileHandle : public Handle {
   bool has_lost_changes() const { return has_lost_changes_; }
   void record_lost_changes() { has_lost_changes_ = true; }
 
-  // See EmptyFileGuard::check_read(). A handover drops it, after which the handle reads its committed revision.
+  // See EmptyFileGuard::check_read().
   bool may_lack_edit() const { return may_lack_edit_; }
   void set_may_lack_edit(bool may_lack_edit) { may_lack_edit_ = may_lack_edit; }
 

@@ -189,3 +189,38 @@ def test_policy_of_a_working_copy_is_published_and_does_not_apply_before(testbed
     assert (policy["commit"], policy["conflict"], policy["keep_revisions"]) == ("fsync", "append", 7)
     assert policy["own_keys"] == ["conflict"]
     testbed.assert_head(b"new a", "tree/a")
+
+
+def get_commit_policy(testbed, name):
+    return json.loads(testbed.cluster.run("policy", "show", testbed.cold / name, "--json").stdout)["commit"]
+
+
+def test_directory_that_leaves_an_edit_does_not_keep_the_working_policy(testbed, tree):
+    with sparsefs.edit(tree) as copy:
+        testbed.cluster.run("clone", copy, testbed.local / "clone")
+        shutil.move(copy / "nested", testbed.local / "moved")
+    for name in ("clone", "clone/nested", "moved"):
+        assert get_commit_policy(testbed, name) == "close"
+        testbed.cluster.run("policy", "set", testbed.local / name, "commit=fsync")
+        assert get_commit_policy(testbed, name) == "fsync"
+        testbed.cluster.run("policy", "set", testbed.local / name, "commit=inherit")
+    testbed.assert_head(b"old c", "moved/c")
+
+
+def test_result_of_a_nested_edit_needs_no_fsync(testbed, tree):
+    testbed.cluster.run("policy", "set", tree / "nested", "commit=fsync")
+    with sparsefs.edit(tree) as copy:
+        with sparsefs.edit(copy / "nested") as inner_copy:
+            write_at(inner_copy / "c", 0, b"new")
+        write_at(copy / "nested/c", 4, b"d")
+    testbed.assert_head(b"new d", "tree/nested/c")
+    assert get_commit_policy(testbed, "tree/nested") == "fsync"
+
+
+def test_rename_over_a_file_of_the_same_edit_keeps_its_revision(testbed):
+    with sparsefs.edit(testbed.local / "tree") as copy:
+        write_tree(copy, {"best": b"step 1", "latest": b"step 2"})
+    (testbed.local / "tree/latest").replace(testbed.local / "tree/best")
+    testbed.cluster.run_with_config("gc")
+    testbed.assert_head(b"step 2", "tree/best")
+    assert sorted(testbed.read_history("tree/best")) == [b"step 1", b"step 2"]

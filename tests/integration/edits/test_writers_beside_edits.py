@@ -176,3 +176,32 @@ def test_edits_of_a_directory_lose_no_confirmed_file_of_another_host(testbed):
     saves.result()
     files = read_tree(testbed.cold / "tree")
     assert {name: files.get(name) for name in confirmed_names} == dict.fromkeys(confirmed_names, b"saved")
+
+
+@pytest.mark.parametrize("lock_function", [fcntl.flock, fcntl.lockf])
+def test_another_thread_of_the_holder_edits(testbed, lock_function):
+    """As an asynchronous save does."""
+
+    def save():
+        with sparsefs.edit(testbed.local / "model") as copy:
+            write_at(copy, 0, b"new")
+
+    (testbed.local / "model").write_bytes(b"old old")
+    with (testbed.local / "model").open("r+b", buffering=0) as file, ThreadPoolExecutor() as pool:
+        lock_function(file, fcntl.LOCK_EX)
+        pool.submit(save).result()
+        os.pwrite(file.fileno(), b"row", 4)
+    testbed.assert_head(b"new row")
+
+
+@pytest.mark.parametrize(("contents", "error_number"), [(b"", 0), (b"rows", errno.ESTALE)])
+def test_truncation_in_a_replaced_tree_fails_unless_the_file_was_empty(testbed, contents, error_number):
+    """The calls of `with filelock.FileLock("tree/lock"), sparsefs.edit("tree")`."""
+    write_tree(testbed.local / "tree", {"lock": contents})
+    file = testbed.open_file(testbed.local / "tree/lock", os.O_RDWR | os.O_TRUNC)
+    fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+    with sparsefs.edit(testbed.local / "tree"):
+        pass
+    assert get_errno(fcntl.flock, file.descriptor, fcntl.LOCK_UN) == error_number
+    assert get_errno(file.close) == error_number
+    testbed.assert_head(contents, "tree/lock")

@@ -321,3 +321,13 @@ def test_first_save_stays_readable_after_a_killed_edit(testbed):
     (testbed.local / "model").write_bytes(b"complete")
     Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'half')").kill_process()
     testbed.assert_draft(b"complete", b"halflete")
+
+
+def test_handle_of_a_first_save_that_lacks_an_edit_is_not_read_after_a_handover(testbed):
+    testbed.use_private_mount()
+    (testbed.local / "model").write_bytes(b"header" + bytes(7))
+    with (testbed.local / "model").open("r+b") as file:
+        file.write(b"HEADERweights")
+    reader = Job(testbed).run_statements("fd = os.open(path, os.O_RDONLY)")
+    testbed.cluster.restart(testbed.local.name)
+    reader.run_statements("os.read(fd, 13)", errno.EIO)
