@@ -17,7 +17,7 @@ from pathlib import Path
 from harness.cluster import BINARY, Cluster
 from harness.processes import get_cpu_seconds
 
-HOSTS_PER_PROCESS = 250
+HOSTS_PER_PROCESS = 100
 START_DELAY_NANOSECONDS = 500_000_000
 # A spare upload pin has expired by then.
 SETTLING_SECONDS = 1.5
@@ -91,8 +91,10 @@ def report_bursts(binary: Path, host_count: int, contending_host_count: int) -> 
             list(pool.map(lambda name: (directory / name).touch(), names))
         with start_fleet(cluster, host_count) as fleet:
             fleet.report_burst("registrations", "register", host_count)
+            fleet.report_burst("tracker listings", "list-trackers", host_count)
             fleet.run_operation("open-own", host_count)
             fleet.report_burst("first commits to separate files", "commit", host_count)
+            fleet.run_operation("open-own", host_count)
             fleet.report_burst("later commits to separate files", "commit", host_count)
             fleet.run_operation("check-commit", host_count)
             fleet.run_operation("close", host_count)
@@ -103,6 +105,8 @@ def report_bursts(binary: Path, host_count: int, contending_host_count: int) -> 
             fleet.report_burst("later opens of one file", "open-shared", host_count)
             fleet.run_operation("close", host_count)
             fleet.report_burst("lookups of those opens alone", "read-shared", host_count)
+        names = [node["name"] for node in cluster.list_nodes("meta")]
+        print(f"{sum(cluster.get_metric(name, 'meta_leader_replacements_total') for name in names):.0f} elections")
 
 
 def main() -> None:

@@ -58,6 +58,10 @@ models.
 
 - [Block cache](block-cache.md)
 - [Read-ahead](read-ahead.md)
+- [Strided scans, mapped edits and a writer's own bytes](read-patterns.md)
+- [Keeping cached pages across revisions](changed-pages.md)
+- [Watching for commits](watch.md)
+- [The memory of idle files](idle-inodes.md)
 - [Filling the page cache ahead of a scan](page-cache-prefill.md)
 - [Loading a model from a distant store](model-loading.md)
 - [Readers beside writers](readers-beside-writers.md)
@@ -65,6 +69,7 @@ models.
 - [Choosing a peer](peer-selection.md)
 - [The peer cache on separate machines](fleet-reads.md)
 - [Trackers for the cluster, not for a file](chunk-trackers.md)
+- [Distributing a revision at link speed](peer-distribution.md)
 
 ## Metadata
 
@@ -73,7 +78,7 @@ models.
 - [Restarting etcd when any disk may be old](etcd-restart.md)
 - [Keeping etcd under its quota](etcd-space.md)
 - [Keeping the etcd members equal](etcd-divergence.md)
-- [A frozen etcd leader costs one election](etcd-failover.md)
+- [A frozen etcd leader costs one election](etcd-failover.md), and [bursts from 2,000 hosts](metadata-bursts.md)
 - [Metadata transactions: no conflicts, exactly once, few round trips](metadata-transactions.md)
 - [A delayed commit must lose to a later one, without its host's help](delayed-commits.md)
 - [The history of a name, its retention, and its cost](history-and-retention.md)

@@ -3,13 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <bitset>
-#include <charconv>
 
 #include "base/metrics.h"
 #include "metadata/keys.h"
 #include "metadata/log_keys.h"
 #include "metadata/session/host_fencing.h"
 #include "net/http_server.h"
+#include "net/retry.h"
 #include "net/socket.h"
 #include "store/cluster/cluster_store.h"
 
@@ -27,15 +27,16 @@ constexpr Duration kSlowPingDelay{100};
 constexpr size_t kRecentPingCount = 8;
 constexpr size_t kMaxSlowPingCount = 3;
 constexpr size_t kMaxWaitingRequestCount = 65536;
-constexpr uint64_t kMaxRequestSize = 256;
+constexpr uint64_t kMaxRequestSize = 2 * etcd::RecordChain::kMaxRecordCount * etcd::RecordChain::kMaxBodySize;
 
-std::optional<etcd::LogPosition> parse_position(const net::HttpBody& body) {
-  const std::string_view text = body.empty() ? "" : as_string_view(body.front().span());
-  etcd::LogPosition position;
-  const char* end = std::from_chars(text.begin(), text.end(), position.sequence).ptr;
-  if (position.sequence == 0 || end == text.end() || *end != ' ') return std::nullopt;
-  position.id.assign(end + 1, text.end());
-  return position;
+std::optional<etcd::AwaitedRecord> parse_awaited_record(const net::HttpRequest& request) {
+  auto records = decode_log_segment(request.body.empty() ? ByteSpan() : request.body.front().span());
+  if (!records || records->empty() || records->back().position.sequence == 0) return std::nullopt;
+  etcd::AwaitedRecord record{records->back().position};
+  if (const auto header = request.headers.find(kGenerationHeader); header != request.headers.end()) {
+    record.chain = {header->second, *std::move(records)};
+  }
+  return record;
 }
 
 // The requests that wait for an append. One thread confirms them in order, so the first one's append covers the rest.
@@ -57,35 +58,32 @@ class ConfirmationQueue {
   void handle_request(const net::HttpRequest& request, net::HttpResponder respond) EXCLUDES(mutex_) {
     if (request.target == kPingTarget) return respond({});
     if (request.target != kConfirmTarget) return respond({.status = 404});
-    std::optional<etcd::LogPosition> record = parse_position(request.body);
+    std::optional<etcd::AwaitedRecord> record = parse_awaited_record(request);
     if (!record) return respond({.status = 400});
     const MutexLock lock(mutex_);
     if (requests_.size() >= kMaxWaitingRequestCount) return respond({.status = kPendingStatus});
+    if (!requests_.empty()) record->chain = {};  // One read from etcd serves all that wait.
     requests_.push_back({*std::move(record), std::move(respond), make_deadline(kMaxReplyDelay - kExpiryInterval)});
     request_condition_.notify_one();
     if (std::exchange(is_expiry_paused_, false)) expiry_condition_.notify_one();
   }
 
-  void set_primary(bool is_primary) { is_primary_ = is_primary; }
-
  private:
   struct Request {
-    etcd::LogPosition record;
+    etcd::AwaitedRecord record;
     net::HttpResponder respond;
     Deadline reply_time;
   };
 
   void answer_first_request(int status) REQUIRES(mutex_) {
-    net::HttpResponse response{.status = status};
-    if (!is_primary_) response.headers[kStandbyHeader] = "1";
-    requests_.front().respond(std::move(response));
+    requests_.front().respond({.status = status});
     requests_.pop_front();
   }
 
   void confirm_requests(const std::stop_token& stop_token) EXCLUDES(mutex_) {
     const ContextFactory contexts(kRequestTimeout, Priority::kCommit, stop_token);
     for (;;) {
-      etcd::LogPosition record;
+      etcd::AwaitedRecord record;
       {
         const MutexLock lock(mutex_);
         while (requests_.empty() && !stop_token.stop_requested()) request_condition_.wait(mutex_);
@@ -93,12 +91,13 @@ class ConfirmationQueue {
         record = requests_.front().record;
       }
       const Result<LogWriter*> writer = log_.open_writer(contexts.make_context());
-      const Status status =
-          writer.and_then([&](LogWriter* opened) { return opened->confirm_record(record, contexts.make_context()); });
+      const Status status = writer.and_then([&](LogWriter* opened) {
+        return opened->confirm_record(record.position, contexts.make_context(), record.chain);
+      });
       {
         const MutexLock lock(mutex_);
         has_failed_ = has_error_code(status, ErrorCode::kUnavailable);
-        if (!requests_.empty() && requests_.front().record == record) {
+        if (!requests_.empty() && requests_.front().record.position == record.position) {
           answer_first_request(status                                        ? kConfirmedStatus
                                : has_error_code(status, ErrorCode::kNoSpace) ? kNoSpaceStatus
                                                                              : kFailedStatus);
@@ -120,7 +119,6 @@ class ConfirmationQueue {
   }
 
   MetadataLog& log_;
-  std::atomic<bool> is_primary_ = false;
   Mutex mutex_;
   ConditionVariable request_condition_;
   ConditionVariable expiry_condition_;
@@ -141,6 +139,8 @@ class ServiceRole {
 
   // Returns whether this service is the primary.
   Result<bool> run_pass(const CallContext& context) {
+    // Before any request to etcd, whose reply would come just when the machine of its leader has resumed.
+    if (!watch_.address.empty()) TRY(watch_service(context));
     std::vector<std::string> addresses = TRY(list_log_services(etcd_, context));
     if (etcd_.get_format_version() < etcd::kMinLogFormatVersion) {
       TRY(check_for_later_log(context));
@@ -157,7 +157,7 @@ class ServiceRole {
     }
     // Each service watches the one before it, and the first the last. One that was only slow announces itself again.
     const std::string& watched = own_entry == addresses.begin() ? addresses.back() : *std::prev(own_entry);
-    if (watched != address_) TRY(watch_service(watched, context));
+    if (watched != watch_.address) watch_ = {watched != address_ ? watched : ""};
     if (own_entry != addresses.begin()) return false;
     TRY(append_records(context));
     log_.schedule_compaction(/*is_idle=*/true);
@@ -171,7 +171,7 @@ class ServiceRole {
     std::bitset<kRecentPingCount> slow_pings;
   };
 
-  static std::string format_key(const std::string& address) { return metadata::keys::kLogServices + address; }
+  static std::string format_key(const std::string& address) { return etcd::kLogServicePrefix + address; }
 
   // Store nodes make this check themselves. The etcd of a metadata node starts with this process.
   Status check_for_later_log(const CallContext& context) {
@@ -181,8 +181,8 @@ class ServiceRole {
     return has_error_code(status, ErrorCode::kStale) ? metadata::refuse_etcd_without_log(etcd_, context) : status;
   }
 
-  Status watch_service(const std::string& address, const CallContext& context) {
-    if (watch_.address != address) watch_ = {address};
+  Status watch_service(const CallContext& context) {
+    const std::string address = watch_.address;
     const auto start_time = SteadyClock::now();
     const bool has_reply =
         http_.send(address, {"GET", kPingTarget}, context.with_timeout(kLogServiceTimeout)).has_value();
@@ -251,17 +251,18 @@ void run_log_service(const std::stop_token& stop_token, const LogServiceOptions&
   auto& primary_gauge =
       get_gauge("log_service_is_primary", "1 if hosts send their confirmations to this process first");
   bool has_failed = false;
+  // With a fixed interval, the pings could miss every pause of a periodic fault.
+  const auto draw_interval = [] {
+    return kPollInterval / 2 + Duration(net::get_jitter_generator()() % (kPollInterval / 2).count());
+  };
   do {
     const Result<bool> is_primary = role.run_pass(contexts.make_context());
-    if (is_primary) {
-      queue.set_primary(*is_primary);
-      primary_gauge.Set(*is_primary ? 1 : 0);
-    }
+    if (is_primary) primary_gauge.Set(*is_primary ? 1 : 0);
     if (!is_primary && !has_failed && !stop_token.stop_requested()) {
       spdlog::warn("the log service at {} waits: {}", address, is_primary.error().message);
     }
     has_failed = !is_primary;
-  } while (sleep_unless_stopped(role.has_announced() || has_failed ? kPollInterval : kStartPollInterval, stop_token));
+  } while (sleep_unless_stopped(role.has_announced() || has_failed ? draw_interval() : kStartPollInterval, stop_token));
 }
 
 }  // namespace sparsefs::maintenance
