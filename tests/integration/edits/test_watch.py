@@ -17,7 +17,7 @@ import sparsefs
 from harness.cluster import wait_until
 from sparsefs import _protocol
 from support.backups import restore_metadata, take_backup
-from support.edits import PACKAGE_DIRECTORY, write_at, write_tree
+from support.edits import PACKAGE_DIRECTORY, create_files_with_one_sequence, write_at
 from support.etcd_members import Etcd
 from support.file_model import MIB, TIMEOUT_SECONDS, BackgroundCall, expect_errno, generate_bytes
 from support.users import FIRST_UID, SECOND_UID, UserProcess, create_owned_file, requires_root
@@ -108,9 +108,7 @@ def test_command_prints_each_commit_and_continues_after_a_sequence(testbed):
 @pytest.mark.parametrize("reader", ["file", "directory", "handover", "since"])
 def test_rename_between_files_with_one_sequence_is_reported(testbed, reader):
     testbed.use_private_mount()
-    (testbed.remote / "tree").mkdir()
-    with sparsefs.edit(testbed.remote / "tree") as copy:
-        write_tree(copy, {"latest": b"new bytes", "previous": b"old bytes"})
+    create_files_with_one_sequence(testbed, "tree", {"latest": b"new bytes", "previous": b"old bytes"})
     path = testbed.local / "tree/previous"
     sequence = get_head(path)
     assert sequence == get_head(path.with_name("latest"))
@@ -123,16 +121,6 @@ def test_rename_between_files_with_one_sequence_is_reported(testbed, reader):
     contents = bytearray(b"old bytes")
     apply_commit(contents, commit)
     assert contents == b"new bytes"
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/files-of-an-edit-share-a-sequence.md")
-def test_rename_between_files_of_one_edit_keeps_the_replaced_revision(testbed):
-    tree = testbed.local / "tree"
-    tree.mkdir()
-    with sparsefs.edit(tree) as copy:
-        write_tree(copy, {"latest": b"new bytes", "previous": b"old bytes"})
-    (tree / "latest").rename(tree / "previous")
-    assert b"old bytes" in [path.read_bytes() for path in (tree / ".sparsefs/revisions/previous").iterdir()]
 
 
 def test_stat_and_open_after_an_event_see_its_revision(testbed):

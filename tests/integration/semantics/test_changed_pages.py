@@ -10,7 +10,7 @@ import pytest
 
 import sparsefs
 from harness.cluster import wait_until
-from support.edits import write_at, write_tree
+from support.edits import create_files_with_one_sequence, write_at
 from support.file_model import (
     HAS_BACKING_MOUNT,
     MIB,
@@ -257,9 +257,7 @@ def test_new_mapping_beside_an_old_one_downloads_only_the_change(testbed, is_ren
 
 def test_no_page_is_copied_from_another_file_with_the_same_sequence(testbed):
     files = {name: generate_bytes(20 * MIB) for name in ("latest", "previous")}
-    (testbed.remote / "tree").mkdir()
-    with sparsefs.edit(testbed.remote / "tree") as copy:
-        write_tree(copy, files)
+    create_files_with_one_sequence(testbed, "tree", files)
     with map_file(testbed.local / "tree/previous") as mapping:
         assert_same_bytes(mapping.load(), files["previous"])
         (testbed.remote / "tree/latest").rename(testbed.remote / "tree/previous")

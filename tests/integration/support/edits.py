@@ -91,3 +91,14 @@ class PausedEdit:
         if self.process.returncode is None:
             self.process.kill()
             self.wait_for_exit()
+
+
+def create_files_with_one_sequence(testbed, directory_name, files):
+    """Moves them out of a working copy, whose files one transaction has created."""
+    write_tree(testbed.remote / "source", files)
+    directory = testbed.remote / directory_name
+    directory.mkdir()
+    edit = PausedEdit(testbed, testbed.remote / "source")
+    paths = [(edit.path / name).rename(directory / name) for name in files]
+    assert edit.finish() == 0
+    assert len({testbed.cluster.get_log(path)[0]["sequence"] for path in paths}) == 1
