@@ -35,7 +35,7 @@ struct Server {
   RecoveryTable recovery_table;
   HandleTable handles{recovery_table};
   KernelReadAhead read_ahead;
-  ReservedThread pruner;  // For run_inode_pruner().
+  ReservedThread pruner;               // For run_inode_pruner().
   std::stop_source disconnect_source;  // Stopped once the kernel has closed the connection.
 };
 
