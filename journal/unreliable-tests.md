@@ -29,7 +29,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | `test_running_mounts_recover_from_the_store_alone[s3]` saw no failed collection in 120 s | A fault of the product, found by reading: a sweep that lost etcd retried for 2 minutes, whatever `maintenance.io_timeout` was | The sweep fails after that timeout, and `test_sweep_fails_within_the_io_timeout_without_etcd` forces the order |
 | One of 300 threads in `test_hundreds_of_simultaneous_closes...` got `EINTR` from `close`, while PIDs wrapped within seconds | By reading, not reproduced: `KillWatchdog` kept the ID of a killed thread until its next poll, and stopped the request of a new thread with that ID | It first checks that the thread is ending |
 | `test_put_is_read_back_only_if_its_reply_has_no_checksum` saw reads of the anchor | The log's writer started after the test had begun to record | It records every other object |
-| `test_read_of_a_collected_chunk...` read 1 MiB that equalled no version, at a load average over 200 | By reading, since the bytes were not kept: the buffer spanned 257 pages, so the kernel sent two requests. If the collection is too late, the first gets the old chunk | It reads into an aligned buffer, with one request |
+| `test_read_of_a_collected_chunk...` read 1 MiB that equalled no version, at a load average over 200 | By reading, since the bytes were not kept: each buffer spanned 257 pages, so the kernel sent two requests. A read that is resolved again after the first commit runs beside the second write. It failed once more with only the read aligned | The read and the writes use aligned buffers, so each is one request |
 
 ## Two store nodes that ended with no log line
 

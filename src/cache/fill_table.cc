@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cache/memory_gauge.h"
 #include "net/retry.h"
 
 namespace sparsefs::cache {
@@ -139,7 +140,7 @@ Result<FillTable::Reader::Delivery> FillTable::Reader::wait_for_next(const std::
 FillTable::FillTable(DiskCache& disk, uint64_t memory_size)
     : disk_(disk),
       memory_size_(memory_size),
-      memory_gauge_(get_gauge("cache_memory_bytes", "Memory reserved for blocks that are resident or being fetched")),
+      memory_gauge_(get_cache_memory_gauge()),
       prefetched_counter_(get_counter("cache_read_ahead_bytes", "Bytes loaded into memory by read-ahead")),
       running_prefetch_limit_(kInitialPrefetchLimit),
       write_pool_("cache-write", kWriteThreadCount),
@@ -338,7 +339,7 @@ bool FillTable::evict_until_free(FillList& list, uint64_t size, Pacing pacing) {
 
 void FillTable::start_fill(FillPointer fill) {
   used_bytes_ += fill->get_memory_size();
-  memory_gauge_.Set(used_bytes_);
+  memory_gauge_.Increment(static_cast<double>(used_bytes_) - std::exchange(reported_bytes_, used_bytes_));
   if (fill->list == &prefetch_queue_) {
     fill->is_started_as_prefetch = fill->is_speculative = true;
     speculative_bytes_ += fill->get_memory_size();

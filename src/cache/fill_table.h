@@ -137,6 +137,7 @@ class FillTable {
   FillList unread_ GUARDED_BY(mutex_);
   FillList recently_read_ GUARDED_BY(mutex_);
   uint64_t used_bytes_ GUARDED_BY(mutex_) = 0;
+  uint64_t reported_bytes_ GUARDED_BY(mutex_) = 0;     // The part of memory_gauge_ that this table has added.
   uint64_t speculative_bytes_ GUARDED_BY(mutex_) = 0;  // Of running and resident prefetches with no reader so far.
   uint64_t running_prefetch_bytes_ GUARDED_BY(mutex_) = 0;
   uint64_t running_prefetch_limit_ GUARDED_BY(mutex_);

@@ -20,7 +20,7 @@ HostCache::HostCache(const CacheOptions& options, std::unique_ptr<DiskCache> dis
                 read_ahead_pool_,
                 std::make_shared<StoreSource>(store),
                 compute_max_window(options),
-                options.memory_size},
+                std::min(options.memory_size, options.max_written_size)},
       read_ahead_pool_("read-ahead", kReadAheadThreadCount) {}
 
 // Fetches use peers_, whose server uses cache_, so no order of destruction is safe while they run.

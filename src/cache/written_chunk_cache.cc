@@ -1,5 +1,7 @@
 #include "cache/written_chunk_cache.h"
 
+#include "cache/memory_gauge.h"
+
 namespace sparsefs::cache {
 
 void WrittenChunkCache::add_chunk(const format::ChunkRef& chunk, BufferList data, uint64_t memory_size) {
@@ -19,10 +21,12 @@ void WrittenChunkCache::add_chunk(const format::ChunkRef& chunk, BufferList data
     if (entries_.empty() || now - entries_.front().time < kMinRetention) return;
     evicted.push_back(std::move(chunks_.extract(entries_.front().chunk).mapped()));
     memory_size_ -= entries_.front().memory_size;
+    get_cache_memory_gauge().Decrement(entries_.front().memory_size);
   }
   if (!chunks_.try_emplace(chunk, std::make_shared<BufferList>(std::move(data))).second) return;
   entries_.push_back({chunk, memory_size, now});
   memory_size_ += memory_size;
+  get_cache_memory_gauge().Increment(memory_size);
 }
 
 std::shared_ptr<const BufferList> WrittenChunkCache::find_chunk(const format::ChunkRef& chunk) {

@@ -140,6 +140,7 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   const etcd::RestoreGeneration generation = TRY(etcd::read_restore_generation(services.etcd, context));
   const metadata::Inode root = TRY(find_root(*directory_tree, options.subdirectory, context));
   cache::CacheOptions cache_options = services.cache;
+  cache_options.max_written_size = std::min(options.staging_memory_size, options.staging_size);
   cache_options.peers.timeouts.limit_to_fraction_of(options.io_timeout);
   const auto list_peers = [&services](const CallContext& list_context) {
     return metadata::list_live_peers(services.etcd, cache::kMaxTrackerCount, list_context);

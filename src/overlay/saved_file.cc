@@ -120,8 +120,8 @@ void LayerStack::import_state(const SavedLayers& saved, const FileTables& tables
   are_folded_ranges_known_ = saved.are_folded_ranges_known;
 }
 
-// No fold or commit runs during a handover. Not carried: prefetch_count_, last_compaction_check_time_, and
-// max_step_count_, whose loss extends a timeout once.
+// No fold or commit runs during a handover. Not carried: prefetch_count_, last_compaction_check_time_, adopted_base_,
+// prediction_, and max_step_count_, whose loss extends a timeout once.
 RevisionCommitter::FoldTotals RevisionCommitter::export_state() const THREAD_ANNOTATION(no_thread_safety_analysis) {
   return folded_;
 }

@@ -135,7 +135,7 @@ void MappableFileTable::import_state(const SavedMappableFiles& saved, const Obje
   clone_targets_ = import_addresses(saved.clone_targets, tables);
 }
 
-// Not carried, because they have no state: direct_writer_, cloner_, torn_writes_.
+// Not carried, because they have no state: direct_writer_, cloner_, torn_writes_. page_copier_ only saves downloads.
 SavedDataPath DataPath::export_state(ObjectTables& tables) {
   return {prefiller_.export_state(tables), mappable_files_.export_state(tables)};
 }

@@ -50,7 +50,7 @@ void PartialWriteTable::import_state(const SavedPartialWrites& saved, const Obje
 }
 
 // Each FileHandle adds itself to handles_, and LookupHistory restores id_reservation_. Not carried, because they are 0:
-// pending_open_count_, pending_writer_count_.
+// pending_open_count_, pending_writer_count_. Only PageCopier, which starts empty, compares total_writer_count_.
 SavedHandleSet HandleSet::export_state() const {
   return {.active_count = active_count_,
           .open_count = open_count_,

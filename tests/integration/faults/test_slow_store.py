@@ -22,7 +22,7 @@ from support.jobs import sync_path
 def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed, delay_seconds):
     """The read queues behind others. Commits release its chunk, which is collected before the get is sent."""
     other_read_count = 40
-    testbed.use_private_mount()
+    testbed.use_private_mount({"mount.staging_memory_size": 0})  # Otherwise the mount keeps its uploads in memory.
     file, _ = testbed.open_base_file(size=MIB)
     other_file, _ = testbed.open_base_file(name="other", size=4 * MIB * other_read_count)
     for descriptor in (file.descriptor, other_file.descriptor):
@@ -33,13 +33,15 @@ def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed,
     for read in reads:
         read.wait_until_blocked()
     time.sleep(0.5)
-    # The kernel splits a read into an unaligned buffer in two, and each request may get another version.
-    buffer = mmap.mmap(-1, MIB)
+    # The kernel splits a call with an unaligned buffer in two, and a concurrent call may run between those requests.
+    buffer, write_buffer = mmap.mmap(-1, MIB), mmap.mmap(-1, MIB)
     read = BackgroundCall(os.preadv, file.descriptor, [buffer], 0).wait_until_blocked()
     time.sleep(delay_seconds)
     versions = [bytes(file.expected)]
     for _ in range(9):
-        versions.append(file.write_random(0, MIB))
+        write_buffer[:] = os.urandom(MIB)
+        file.write(0, write_buffer)
+        versions.append(bytes(file.expected))
         file.fsync()
     testbed.cluster.send_signal(testbed.local.name, signal.SIGSTOP)
     testbed.set_faults()
