@@ -92,7 +92,8 @@ Commit 16103f8e also encoded the leaves in parallel. For 1.7 million extents tha
 Samples of history were read as one span per chunk, 64 for each commit. Now each reads one block, there is one per 32 MiB and at least four, and origins need
 none. The history of a file that is still being committed is not examined at all below twice the head's size, since its copies expire within eight commits. With deltas of 1 to 16 MiB in a
 1 GiB file, compaction received 0.09 and 0.13% of the bytes written, where 0.4.0 received 31 and 119% and copied 1%. With 1 MiB deltas the trees are 0.3%.
-With four samples, a pair that is half duplicate is missed once in 16 times. Only an interrupted merge or release 0.4.0 leaves such a pair.
+With four samples, a pair that is half duplicate is missed once in 16 times. The guess that only an interrupted merge or release 0.4.0 leaves such a pair was wrong:
+seed 25 of `StorageBound` exceeded the bound in 5 of 20 runs, where a change of 89% of the file was 55% duplicate and was estimated at 25%. So there is now also a sample for each 64th of the file that has changed.
 
 ## Several processes
 
