@@ -92,7 +92,8 @@ Commit 16103f8e also encoded the leaves in parallel. For 1.7 million extents tha
 Samples of history were read as one span per chunk, 64 for each commit. Now each reads one block, there is one per 32 MiB and at least four, and origins need
 none. The history of a file that is still being committed is not examined at all below twice the head's size, since its copies expire within eight commits. With deltas of 1 to 16 MiB in a
 1 GiB file, compaction received 0.09 and 0.13% of the bytes written, where 0.4.0 received 31 and 119% and copied 1%. With 1 MiB deltas the trees are 0.3%.
-With four samples, a pair that is half duplicate is missed once in 16 times. Only an interrupted merge or release 0.4.0 leaves such a pair.
+With four samples, a pair that is half duplicate is missed once in 16 times. The guess that only an interrupted merge or release 0.4.0 leaves such a pair was wrong:
+seed 25 of `StorageBound` exceeded the bound in 5 of 20 runs, where a change of 89% of the file was 55% duplicate and was estimated at 25%. So there is now also a sample for each 64th of the file that has changed.
 
 ## Several processes
 
@@ -102,6 +103,12 @@ a replacement is conditional on the head and on the pins, as before.
 
 `python -m bench.time_compaction backlog`, with a link of 200 Mbit/s for each process, on a loaded machine: 48 files took one process 63.8, 63.3 and 61.8 s,
 and four 17.3, 18.0 and 17.1 s, which is 3.5 to 3.7 times as fast. Without a link limit, one copied 1.3 GiB of such small files in 9.8 s and 7.5 CPU-seconds.
+
+## A batch that lacked a source chunk
+
+In a run that paused maintenance processes for up to 25 s, with a `fence_timeout` of 15 s, one batch failed with "no store node has chunk". The process had been fenced
+during its pause, which removes its pins, and another had compacted and collected the file. A pause in the middle of a batch repeated that in two of two runs, and in neither of two with the
+default timeout. Nothing was lost, but the message read like a loss, so such a batch now reports the fencing.
 
 ## What stands in the way
 

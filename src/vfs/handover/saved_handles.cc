@@ -57,7 +57,8 @@ SavedFileHandle FileHandle::export_state(ObjectTables& tables) {
           .has_taken_range_lock = has_taken_range_lock_,
           .has_taken_non_sqlite_lock = has_taken_non_sqlite_lock_,
           .is_revoked = is_revoked_,
-          .has_lost_changes = has_lost_changes_};
+          .has_lost_changes = has_lost_changes_,
+          .may_lack_edit = may_lack_edit_};
 }
 
 FileHandle::FileHandle(const SavedFileHandle& saved, const ObjectTables& tables)
@@ -75,6 +76,7 @@ FileHandle::FileHandle(const SavedFileHandle& saved, const ObjectTables& tables)
   has_taken_non_sqlite_lock_ = saved.has_taken_non_sqlite_lock;
   is_revoked_ = saved.is_revoked;
   has_lost_changes_ = saved.has_lost_changes;
+  may_lack_edit_ = saved.may_lack_edit;
 }
 
 // Not carried: prefetch_ is read again, and the next page sets page_memory_ and is_over_limit_. Without
@@ -133,7 +135,7 @@ void MappableFileTable::import_state(const SavedMappableFiles& saved, const Obje
   clone_targets_ = import_addresses(saved.clone_targets, tables);
 }
 
-// Not carried, because they have no state: direct_writer_, cloner_, torn_writes_.
+// Not carried, because they have no state: direct_writer_, cloner_, torn_writes_. page_copier_ only saves downloads.
 SavedDataPath DataPath::export_state(ObjectTables& tables) {
   return {prefiller_.export_state(tables), mappable_files_.export_state(tables)};
 }
