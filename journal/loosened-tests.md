@@ -186,3 +186,14 @@ A language model that had not changed the following found them as strict as befo
 | `test_close_publishes_a_repeated_or_continued_save` | Its edit in place, which expected the old head, is now `test_first_save_that_lacks_a_closed_edit_is_not_read` |
 | `test_new_file_that_is_sized_and_then_filled_is_published`, and three expected failures of directory edits | They assert the contents or the error number, where they accepted several outcomes |
 | `test_read_of_a_collected_chunk...`, `test_put_is_read_back_only_if...`, `Cluster.kill` | See [unreliable tests](unreliable-tests.md). The second no longer sees the anchor's objects |
+
+The tests of etcd's probes, the log and the peer cache had the same kind of review:
+
+| Test | Verdict | Now |
+|---|---|---|
+| `chunk_tracker_test`: a depth of 100 for 600 hosts, where it was 32 | Looser, by [design](peer-distribution.md). Its other bounds are tighter: 1.2 copies a host for 1.7, and 16 sources for 150 | Kept |
+| `OverloadedHostsServeNothingAndTheTreeStaysShallow` | Its successor had 32 hosts and no bound on the depth, which hid a chain of 432 hosts | The tracker is fixed, and `HostsWithPutsDoNotDeepenTheTreesOf600Hosts` bounds the depth at 100 |
+| `BusyClusterGetsFewProbes` | Looser: a wait of 400 ms with fast probes had to send none, and now sends four | Kept, since an election can now end that soon. `StalledClusterIsProbedEvery100MillisecondsAndThenLessOften` bounds the count |
+| `SilentMemberHasOneProbeAtATime` | As strict about the silent member. The next member may be probed after 300 ms, where it was 200 ms | Kept |
+| `ReplayEqualsEtcdWithTwoWritersCheckpointsAndDelayedSweeps` | As strict: the assertions are the same, and every second confirmation has a chain | Kept |
+| `HostsWaitForAPeerWhileTheStoreIsStalled` | As strict about copies: it counts the store's bytes exactly. It no longer bounds the number of gets, since a relay gets a chunk in parts | Kept |
