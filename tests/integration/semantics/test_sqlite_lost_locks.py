@@ -128,7 +128,7 @@ def test_lost_lock_keeps_an_unsynced_log_beside_a_compaction(testbed):
     padding = "INSERT INTO padding VALUES (randomblob(9000)); PRAGMA wal_checkpoint;" * 12
     script = f"PRAGMA synchronous=NORMAL; CREATE TABLE padding (data); {padding} {INSERT_ROW}"
     holder = start_holder(testbed, "database", "WAL", script)
-    compaction_line = f"windows of inode {(testbed.remote / 'database').stat().st_ino}"
+    compaction_line = f"extents of inode {(testbed.remote / 'database').stat().st_ino}"
     with pause_until_lock_loss(testbed):
         testbed.cluster.add_node("maintenance", {"maintenance.interval": "1s"})
         wait_until(lambda: compaction_line in testbed.cluster.read_node_log("maintenance-0"), "the compaction")
