@@ -66,7 +66,7 @@ models.
 - [Loading a model from a distant store](model-loading.md)
 - [Readers beside writers](readers-beside-writers.md)
 - [The value of st_blksize](block-size.md)
-- [Choosing a peer](peer-selection.md)
+- [Choosing a peer](peer-selection.md), and [distributing a revision](peer-distribution.md)
 - [The peer cache on separate machines](fleet-reads.md)
 - [Trackers for the cluster, not for a file](chunk-trackers.md)
 - [Distributing a revision at link speed](peer-distribution.md)
@@ -99,6 +99,7 @@ models.
 - [Chunks that the census cannot see](vanished-chunks.md)
 - [Repair, status and start-up with 35 million fragments on a node](index-summaries.md)
 - [How fast to rebuild a node](rebuild-rate.md)
+- [Hiding a store fault from the cycle](store-stalls.md)
 - [fsck of a busy, large store](fsck-under-load.md)
 - [Disks that fail or hang under a running node](disk-failures.md)
 - [How a store node lays out its disk](store-disk-layout.md)
@@ -115,7 +116,7 @@ models.
 - [Collection](collection.md)
 - [When to collect](collection-pacing.md)
 - [What stopped collection](collection-stalls.md)
-- [Compaction](compaction.md)
+- [Compaction](compaction.md), and [what it copies](compaction-cost.md)
 - [Compaction of histories](history-compaction.md)
 - [How often the compactor examines a file](compaction-pacing.md)
 - [Backups](backups.md)

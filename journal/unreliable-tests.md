@@ -30,6 +30,8 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | One of 300 threads in `test_hundreds_of_simultaneous_closes...` got `EINTR` from `close`, while PIDs wrapped within seconds | By reading, not reproduced: `KillWatchdog` kept the ID of a killed thread until its next poll, and stopped the request of a new thread with that ID | It first checks that the thread is ending |
 | `test_put_is_read_back_only_if_its_reply_has_no_checksum` saw reads of the anchor | The log's writer started after the test had begun to record | It records every other object |
 | `test_read_of_a_collected_chunk...` read 1 MiB that equalled no version, at a load average over 200 | By reading, since the bytes were not kept: each buffer spanned 257 pages, so the kernel sent two requests. A read that is resolved again after the first commit runs beside the second write. It failed once more with only the read aligned | The read and the writes use aligned buffers, so each is one request |
+| `test_revision_that_was_looked_up...` passed only in its first 5 s | The node's disk probe and `recovery.json` used up its slack of 2% | `measure_stored_bytes` leaves those files out |
+| `test_good_copy_repairs...` found a chunk degraded, not unreadable | Probably it had damaged different blocks of the copies, which gives that result | It damages the same byte of each |
 
 ## Two store nodes that ended with no log line
 
