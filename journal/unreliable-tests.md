@@ -32,6 +32,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | `test_read_of_a_collected_chunk...` read 1 MiB that equalled no version, at a load average over 200 | By reading, since the bytes were not kept: each buffer spanned 257 pages, so the kernel sent two requests. A read that is resolved again after the first commit runs beside the second write. It failed once more with only the read aligned | The read and the writes use aligned buffers, so each is one request |
 | `test_revision_that_was_looked_up...` passed only in its first 5 s | The node's disk probe and `recovery.json` used up its slack of 2% | `measure_stored_bytes` leaves those files out |
 | `test_good_copy_repairs...` found a chunk degraded, not unreadable | Probably it had damaged different blocks of the copies, which gives that result | It damages the same byte of each |
+| `test_emptied_store_node_no_longer_blocks...` got another refusal than it expected | `store-1` registered first and ran for 0.7 s, less than one poll, so its record named no member of the new cluster | It waits for that record |
 
 ## Two store nodes that ended with no log line
 

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness.cluster import wait_until
-from support.backups import has_contents, list_backups, lose_etcd_disks, take_backup
+from support.backups import has_contents, list_backups, lose_etcd_disks, read_recovery_record, take_backup
 from support.cold_files import MIB, publish_file
 from support.etcd_members import remove_filesystem_record
 from support.file_model import get_errno
@@ -114,6 +114,7 @@ def test_emptied_store_node_no_longer_blocks_the_mounts_of_a_new_filesystem(star
     cluster = start_cluster(meta=1, stores=2, mounts=1, maintenance=0, config=CONFIG)
     directories = [node["data_dir"] for node in cluster.list_nodes("store")]
     take_backup(cluster)
+    wait_until(lambda: "store-0" in read_recovery_record(cluster, "store-1"), "store-1 to record the other member")
     cluster.down()
     lose_etcd_disks(cluster)
     shutil.rmtree(directories[0])
