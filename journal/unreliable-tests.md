@@ -33,6 +33,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | `test_revision_that_was_looked_up...` passed only in its first 5 s | The node's disk probe and `recovery.json` used up its slack of 2% | `measure_stored_bytes` leaves those files out |
 | `test_good_copy_repairs...` found a chunk degraded, not unreadable | Probably it had damaged different blocks of the copies, which gives that result | It damages the same byte of each |
 | `test_emptied_store_node_no_longer_blocks...` got another refusal than it expected | `store-1` registered first and ran for 0.7 s, less than one poll, so its record named no member of the new cluster | It waits for that record |
+| `LaterHostFindsTheChunksOfAHostThatSamples` failed in one of seven runs | Its backward reads now start a read-ahead, whose gets were counted for the later host | It reads the same offsets with no constant stride: 0 of 720 |
 
 ## Two store nodes that ended with no log line
 

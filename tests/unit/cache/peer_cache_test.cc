@@ -177,8 +177,12 @@ TEST_F(PeerCacheTest, LaterHostFindsTheChunksOfAHostThatSamples) {
   add_host();
   HostCache& host = add_host();
   const auto reader = hosts_.front()->open_file(1);
-  for (uint64_t index = 1; index <= SharingDetector::kMaxMissCount; ++index)
+  // Triangular numbers permute the offsets, and have no constant stride that would start a read-ahead.
+  constexpr uint64_t kReadCount = SharingDetector::kMaxMissCount;
+  for (uint64_t step = 0; step < kReadCount; ++step) {
+    const uint64_t index = 1 + step * (step + 1) / 2 % kReadCount;
     read_range(*hosts_.front(), *reader, {kFileSize - index * kReadSize, kReadSize});
+  }
   for (const uint64_t index : {3, 1}) read_range(*hosts_.front(), *reader, {index * kChunkSize, kChunkSize});
   store_.get_bytes = 0;
   for (const uint64_t index : {3, 1}) read_range(host, *host.open_file(2), {index * kChunkSize, kChunkSize});
