@@ -60,3 +60,22 @@ A blocked cycle still has up to 1.7 s of its own to send. The simulated fleet at
 - Under heavy loss without a send window, the simulator sends 10% more bytes in place of 3%, within the budget, in the same time.
 - A get does not use a node that is listed as slow while a late get still runs. A hung disk during such a listing delayed a read by 3.9 s.
 - `SimulatorTest.SendWindowPreventsTheTailOfRetransmissionTimeouts` holds for its seed only. Its scenario exceeds the limit with two thirds of all seeds, before and after these changes.
+
+## On a quiet machine
+
+`bench.time_stalls` and `bench.time_rebuild`, three alternating runs of release 0.4.0 and commit eba90855 on 32 idle cores, with five clusters at once. The longest healthy cycle took 1.73 to 1.88 s.
+
+| Case | Release 0.4.0 | Now | Goal |
+|---|---|---|---|
+| Hung disk: the longest cycle, s | 3.70, 3.23, 2.68 | 2.08, 1.90, 1.80 | 1 s more |
+| Hung disk: the longest cold read, s | 7.17, 7.89, 0.60 | 0.68, 1.07, 0.67 | 1 s more |
+| Unreachable rack: the longest cycle, s | 4.29, 3.99, 2.70 | 2.16, 2.17, 2.25 | 1.35 times |
+| Slow rack: the longest cycle, s | 4.73, 3.35, 5.56 | **2.45, 2.42**, 2.34 | 1.35 times |
+| Planned restarts: the longest cycle, s | 1.92, 1.79, 1.80 | **2.02**, 1.93, 1.80 | 0.2 s more |
+| The store's return: until the blocked cycles end, s | 2.82, 3.19, 2.71 | **3.68**, 2.21, **7.37** | 3 s |
+| The store's return: until the blocked reads end, s | 5.00, 0.03, 5.10 | 0.20, 0.75, 0.41 | 3 s |
+| Idle rebuild: share of the links | 0.14, 0.12, 0.12 | 0.66, 0.68, 0.76 | 4 times |
+| Loaded rebuild: share of the links | 0.07, 0.08, 0.06 | 0.22, 0.21, 0.23 | 2 times |
+| The cycle's p99 during that rebuild | +17%, +18%, +31% | +8%, **+23%**, +7% | +10% |
+
+A cycle that waited for the store's return ends later than in the old release in two of three runs. The cause was not traced.

@@ -34,6 +34,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | `test_good_copy_repairs...` found a chunk degraded, not unreadable | Probably it had damaged different blocks of the copies, which gives that result | It damages the same byte of each |
 | `test_emptied_store_node_no_longer_blocks...` got another refusal than it expected | `store-1` registered first and ran for 0.7 s, less than one poll, so its record named no member of the new cluster | It waits for that record |
 | `LaterHostFindsTheChunksOfAHostThatSamples` failed in one of seven runs | Its backward reads now start a read-ahead, whose gets were counted for the later host | It reads the same offsets with no constant stride: 0 of 720 |
+| `test_throttled_store_sends_one_copy_and_accepts_commits[32]` saw 1.6 to 1.9 copies in 4 of 7 runs | A fault of the product: the commit of 128 KiB made its host refuse all peers. Without that commit, 8 of 8 passed | A host refuses peers only with 1 MiB of puts in flight: 12 of 12 |
 
 ## Two store nodes that ended with no log line
 

@@ -56,8 +56,8 @@ bool TransferWindow::acquire(uint64_t size, const CallContext& context) {
 void TransferWindow::release(uint64_t size, SteadyClock::duration latency, SteadyClock::duration target_latency) {
   if (WindowPolicy::is_exempt(size)) return;
   MutexLock lock(mutex_);
-  idle_time_ = make_deadline(kIdleDelay);
-  --running_count_;
+  if (running_bytes_ >= kMinActiveBytes) idle_time_ = make_deadline(kIdleDelay);
+  running_bytes_ -= size;
   policy_.finish_transfer({size, latency, target_latency, !waiters_.empty()});
   limit_gauge_.Set(policy_.limit_bytes());
   admit_waiters();
@@ -68,7 +68,7 @@ void TransferWindow::admit_waiters() {
     Waiter& waiter = *waiters_.begin()->second;
     if (!policy_.try_start_transfer(waiter.size)) break;
     waiters_.erase(waiters_.begin());
-    ++running_count_;
+    running_bytes_ += waiter.size;
     waiter.is_admitted = true;
     waiter.admitted.notify_one();
   }

@@ -36,10 +36,12 @@ class TransferWindow {
   void release(uint64_t size, SteadyClock::duration latency, SteadyClock::duration target_latency) EXCLUDES(mutex_);
   // Whether more transfers wait than are needed to keep the window full.
   bool has_backlog() const { return has_backlog_; }
-  // Whether a transfer that is not exempt is running, or has just ended.
-  bool is_active() const { return running_count_ > 0 || SteadyClock::now() < idle_time_.load(); }
+  // Whether enough bytes to occupy the link are in flight, or just were. The commit of a small file is not enough.
+  bool is_active() const { return running_bytes_ >= kMinActiveBytes || SteadyClock::now() < idle_time_.load(); }
 
  private:
+  static constexpr uint64_t kMinActiveBytes = kMiB;
+
   struct Waiter {
     uint64_t size = 0;
     bool is_admitted = false;
@@ -50,7 +52,7 @@ class TransferWindow {
 
   prometheus::Gauge& limit_gauge_;
   std::atomic<bool> has_backlog_ = false;
-  std::atomic<size_t> running_count_ = 0;
+  std::atomic<uint64_t> running_bytes_ = 0;
   std::atomic<Deadline> idle_time_;
   Mutex mutex_;
   std::multimap<Priority, Waiter*> waiters_ GUARDED_BY(mutex_);

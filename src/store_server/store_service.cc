@@ -103,9 +103,12 @@ void StoreService::refresh_state() {
   applied_version_ = map->version();
 
   const store::NodeStatus status = get_status();
-  unreserved_capacity_ = status.get_unreserved_capacity();
-  disk_capacity_ = status.get_space().capacity_bytes;
-  disk_free_bytes_ = status.get_space().free_bytes;
+  // A hung disk reports no free space. With that capacity, puts would give kNoSpace when it answers again.
+  if (!status.is_disk_hung) {
+    unreserved_capacity_ = status.get_unreserved_capacity();
+    disk_capacity_ = status.get_space().capacity_bytes;
+    disk_free_bytes_ = status.get_space().free_bytes;
+  }
   is_nearly_full_ = status.available_bytes < status.capacity_bytes / kNearlyFullDivisor;
   if (std::exchange(logged_disk_error_, status.disk_error) != status.disk_error) {
     const std::string directory = options_.data_directory.string();
