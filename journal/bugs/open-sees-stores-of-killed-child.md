@@ -5,5 +5,7 @@
 **Effect.** A parent holds the file open, and kills its child, which has stored to a mapping and whose exit waits for another file. An open directly after the `kill` read
 those stores. The mount discarded them afterwards, and the new descriptor then gave `EIO`.
 
-**Cause.** Unknown. The open should wait in `WriterInspector::wait_for_dying_writers` until the discard. Either the child was missing from the faulting processes, or it
-did not look dying. Whether release 0.4.0 has the race is unknown too.
+**Cause,** by reading; the failure was not reproduced. An open waits for the dying processes among the file's writers and its faulting processes. The child's close removed it from
+the second set before it added it to the first, so an open in between found neither.
+
+**Fix.** The close adds first, and the open reads the writers again after the faulting processes. No test forces that order.

@@ -341,9 +341,12 @@ Status DataPath::record_own_stores(FileHandle& handle, const Caller& closer) {
   const ProcessStatus process = processes_.get_process_status(closer.thread_id);
   const bool has_stored = faults.take_stores(process.id) ||
                           (process.phase == ProcessPhase::kKilled && has_storing_inheritor(handle, process));
+  Status status;
+  if (has_stored && handle.get_file()->get_state().is_dirty)
+    status = handle.get_flush_controller().begin_change(handle, closer);
+  // Until the process is recorded as a writer, only its faults make an open wait for its death.
   if (process.phase != ProcessPhase::kRunning) faults.remove_process(process.id);
-  if (!has_stored || !handle.get_file()->get_state().is_dirty) return {};
-  return handle.get_flush_controller().begin_change(handle, closer);
+  return status;
 }
 
 // One worker's read-ahead can fill every page of its sibling, whose stores then send no request. So once a worker has

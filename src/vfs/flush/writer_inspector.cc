@@ -109,6 +109,11 @@ std::set<ProcessId> WriterInspector::list_dying_writers(bool includes_logs) {
     search = plan_dying_writer_search(executor_.observe_state(), includes_logs);
   }
   add_faulting_processes(search);
+  if (search.may_be_mapped) {
+    // A closing process may have moved from the faulting processes to the writers between those two reads.
+    MutexLock lock(executor_.mutex);
+    search.process_ids.merge(plan_dying_writer_search(executor_.get_state(), includes_logs).process_ids);
+  }
   std::erase_if(search.process_ids, [&](ProcessId process_id) { return !processes_.is_process_dying(process_id); });
   return std::move(search.process_ids);
 }
