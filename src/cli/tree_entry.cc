@@ -13,14 +13,17 @@
 namespace sparsefs::cli {
 namespace {
 
-// Returns the sequence of the file's commit, or nothing if another host has replaced the file. While such a file is
-// open on this host, `attributes` describe it, and queries describe its replacement.
-Result<std::optional<uint64_t>> read_sequence(const File& file, const std::filesystem::path& path,
-                                              const struct stat& attributes) {
+// The inode ID and the sequence. The files of a working copy share the latter.
+using CommitIdentity = std::pair<uint64_t, uint64_t>;
+
+// Returns nothing if another host has replaced the file. While such a file is open on this host, `attributes` describe
+// it, and queries describe its replacement.
+Result<std::optional<CommitIdentity>> identify_commit(const File& file, const std::filesystem::path& path,
+                                                      const struct stat& attributes) {
   const nlohmann::json identity =
       TRY(fuse::query_open_file(file, path, {{"command", "snapshot"}, {"action", "identify"}}));
   if (identity["snapshot"] == 0 && identity["inode"] != attributes.st_ino) return std::nullopt;
-  return identity["sequence"].get<uint64_t>();
+  return CommitIdentity{identity["inode"].get<uint64_t>(), identity["sequence"].get<uint64_t>()};
 }
 
 // Compares the contents and the extended attributes. Compaction changes the extents of a commit, and a clone has the
@@ -30,10 +33,10 @@ Result<EntryDifference> compare_files(const std::string& name, const OpenDirecto
                                       const struct stat& right_attributes) {
   const File left_file = TRY(left.open_file(name, O_RDONLY));
   const File right_file = TRY(right.open_file(name, O_RDONLY));
-  const std::optional<uint64_t> left_sequence = TRY(read_sequence(left_file, left.path / name, left_attributes));
-  const std::optional<uint64_t> right_sequence = TRY(read_sequence(right_file, right.path / name, right_attributes));
-  if (!left_sequence || !right_sequence) return EntryDifference::kContents;
-  if (left_sequence != right_sequence) {
+  const auto left_commit = TRY(identify_commit(left_file, left.path / name, left_attributes));
+  const auto right_commit = TRY(identify_commit(right_file, right.path / name, right_attributes));
+  if (!left_commit || !right_commit) return EntryDifference::kContents;
+  if (left_commit != right_commit) {
     const nlohmann::json query = {{"command", "snapshot"}, {"action", "hash_extents"}};
     const nlohmann::json left_hash = TRY(fuse::query_open_file(left_file, left.path / name, query));
     const nlohmann::json right_hash = TRY(fuse::query_open_file(right_file, right.path / name, query));

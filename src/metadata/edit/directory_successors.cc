@@ -37,12 +37,10 @@ Result<std::vector<Succession>> list_successions(etcd::KeyValueStore& etcd, cons
 
 // Another owner must not get the snapshots.
 std::map<InodeId, InodeId> match_directories(const TreeState& target, const TreeState& result) {
-  std::map<InodeId, uint32_t> result_uids;
-  for (const TreeEntry& entry : result.entries) result_uids[entry.inode.id] = entry.inode.uid;
   std::map<InodeId, InodeId> result_ids;
-  const std::vector<InodeId> matches = match_entries(target, result);
-  for (const auto& [entry, id] : std::views::zip(target.entries, matches)) {
-    if (S_ISDIR(entry.inode.mode) && id != 0 && result_uids[id] == entry.inode.uid) result_ids[entry.inode.id] = id;
+  for (const auto& [entry, match] : std::views::zip(target.entries, match_entries(target, result))) {
+    if (S_ISDIR(entry.inode.mode) && match != nullptr && match->inode.uid == entry.inode.uid)
+      result_ids[entry.inode.id] = match->inode.id;
   }
   return result_ids;
 }

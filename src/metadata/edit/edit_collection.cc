@@ -1,6 +1,6 @@
 #include "metadata/edit/edit_collection.h"
 
-#include <sys/stat.h>
+#include <ranges>
 
 #include "base/context_factory.h"
 #include "base/metrics.h"
@@ -41,9 +41,9 @@ class EditCollector {
       if (!TRY(end_edit(etcd_, edit, {has_no_pin}, contexts_.make_context()))) return {};
     }
     edit = TRY(read_edit(etcd_, edit.id, contexts_.make_context()));  // It may have been published since the scan.
-    if (TRY(retains_previous_state(edit)))
-      return remove_entries(edit.id, make_result_name(edit.id, edit.result_id).name);
-    if (const Status status = remove_tree(edit.get_entry_name(), edit.id);
+    if (TRY(retains_previous_state(edit))) return remove_entries(edit.id, make_result_name(edit.id, edit.result_id));
+    TRY(remove_entries(edit.id, {}));
+    if (const Status status = directory_tree_.remove_directory(edit.get_entry_name(), contexts_.make_context());
         !has_error_code(status, ErrorCode::kNotFound)) {
       TRY(status);
     }
@@ -62,26 +62,61 @@ class EditCollector {
     return TRY(directory_tree_.get_inode(result->parent, contexts_.make_context())).parent != kEditRootId;
   }
 
-  Status remove_tree(const EntryName& name, InodeId id) {
+  struct Directory {
+    EntryName name;
+    InodeId id = 0;
+    bool has_no_files = false;
+  };
+
+  // Removes all below directory `id`, except the tree at `kept_name`. A tree can have any depth, so this has its own
+  // stack. It takes a batch of directories at a time, each once for its files and once for itself.
+  Status remove_entries(InodeId id, const EntryName& kept_name) {
+    std::vector<Directory> stack = TRY(remove_files(id, kept_name));
+    while (!stack.empty()) {
+      const bool has_no_files = stack.back().has_no_files;
+      // The directories of a batch have one parent, so none is in another.
+      const auto is_in_batch = [&](const Directory& directory) {
+        return directory.has_no_files == has_no_files && directory.name.parent == stack.back().name.parent;
+      };
+      const size_t count = std::ranges::distance(stack | std::views::reverse | std::views::take(kConcurrency) |
+                                                 std::views::take_while(is_in_batch));
+      const std::span<Directory> batch = std::span(stack).last(count);
+      std::vector<std::vector<Directory>> subdirectories(count);
+      TRY(pool_.run_parallel(count, kConcurrency, [&](size_t index) -> Status {
+        if (has_no_files) return directory_tree_.remove_directory(batch[index].name, contexts_.make_context());
+        subdirectories[index] = TRY(remove_files(batch[index].id, kept_name));
+        batch[index].has_no_files = true;
+        return {};
+      }));
+      if (has_no_files) stack.resize(stack.size() - count);
+      std::ranges::move(subdirectories | std::views::join, std::back_inserter(stack));
+    }
+    return {};
+  }
+
+  // Returns the subdirectories, which are all that remains.
+  Result<std::vector<Directory>> remove_files(InodeId id, const EntryName& kept_name) {
     // The marks of a replaced directory refuse the removal of its entries.
     TRY(etcd_.execute({.on_success = {etcd::make_prefix_delete(format_replacement_marks(id))}},
                       contexts_.make_context()));
-    TRY(remove_entries(id, ""));
-    return directory_tree_.remove_directory(name, contexts_.make_context());
-  }
-
-  Status remove_entries(InodeId id, const std::string& kept_name) {
-    for (std::string after;;) {
-      const auto entries = TRY(directory_tree_.list_directory(id, after, contexts_.make_context()));
-      TRY(pool_.run_parallel(entries.size(), kConcurrency, [&](size_t index) -> Status {
-        const auto& [name, inode] = entries[index];
-        if (name == kept_name) return {};
-        if (S_ISDIR(inode.mode)) return remove_tree({id, name}, inode.id);
-        TRY(directory_tree_.unlink({id, name}, contexts_.make_context()));
+    std::vector<Directory> subdirectories;
+    etcd::Get page = etcd::make_prefix_get(keys::format_entry({id}));
+    page.limit = kDirectoryPageSize;
+    for (const size_t prefix_length = page.key.size();;) {
+      const auto entries = TRY(etcd_.execute({.on_success = {page}}, contexts_.make_context())).results.at(0);
+      std::vector<EntryName> names;
+      for (const etcd::KeyValue& key : entries) {
+        const EntryName name{id, key.key.substr(prefix_length)};
+        const EntryRecord entry = TRY(decode_entry(key));
+        if (!entry.is_directory) names.push_back(name);
+        if (entry.is_directory && name != kept_name) subdirectories.push_back({name, entry.id});
+      }
+      TRY(pool_.run_parallel(names.size(), kConcurrency, [&](size_t index) -> Status {
+        TRY(directory_tree_.unlink(names[index], contexts_.make_context()));
         return {};
       }));
-      if (entries.size() < kDirectoryPageSize) return {};
-      after = entries.back().name;
+      if (entries.size() < page.limit) return subdirectories;
+      page.key = entries.back().key + '\0';
     }
   }
 

@@ -1,7 +1,8 @@
 #include "metadata/edit/edit_names.h"
 
-#include <nlohmann/json.hpp>
+#include <sys/stat.h>
 
+#include "etcd/etcd_gateway.h"
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
@@ -36,11 +37,12 @@ std::optional<InodeId> find_reference_directory(const Inode& inode) {
   return find_number(inode, kReferenceAttribute, 0);
 }
 
-Policy get_published_policy(const Inode& directory) {
-  const auto marker = directory.extended_attributes.find(kWorkingCopyAttribute);
-  if (marker == directory.extended_attributes.end()) return directory.own_policy;
-  const auto values = nlohmann::json::parse(marker->second, nullptr, false);
-  return values.is_object() ? assign_policy_values({}, values.get<PolicyValues>()).value_or(Policy()) : Policy();
+Policy get_published_policy(const Inode& inode) {
+  const auto marker = inode.extended_attributes.find(kWorkingCopyAttribute);
+  if (!S_ISDIR(inode.mode) || marker == inode.extended_attributes.end()) return inode.own_policy;
+  const auto decode = [](const etcd::Json& values) { return values.get<PolicyValues>(); };
+  const auto values = etcd::decode_json(marker->second, kWorkingCopyAttribute, decode);
+  return assign_policy_values({}, values.value_or(PolicyValues())).value_or(Policy());
 }
 
 void set_published_policy(Inode& directory, const Policy& policy) {

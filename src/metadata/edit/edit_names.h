@@ -42,7 +42,7 @@ std::optional<Origin> find_origin(const Inode& inode);
 std::optional<InodeId> find_reference_directory(const Inode& inode);
 
 // The own policy that a directory of a working copy gets at its publication. Until then it has the working policy.
-Policy get_published_policy(const Inode& directory);
+Policy get_published_policy(const Inode& inode);
 void set_published_policy(Inode& directory, const Policy& policy);
 
 // Nobody reads such a file before its edit ends, and its extents tell what the edit has changed.

@@ -5,8 +5,11 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "etcd/compaction_retry.h"
+#include "metadata/edit/edit_names.h"
+#include "metadata/history/history_copy.h"
+#include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
-#include "metadata/namespace/namespace_transaction.h"
 #include "metadata/namespace/policy_inheritance.h"
 #include "net/retry.h"
 
@@ -17,12 +20,16 @@ constexpr size_t kConcurrency = 16;
 // A file needs six writes, and the others are for the lease and the request slot.
 constexpr size_t kMaxWriteCount = etcd::kMaxOperationCount - 2;
 constexpr size_t kGroupSize = kMaxWriteCount / 6;
+// Of the unsynced writes of one file. One key is enough to fail its next confirmation.
+constexpr size_t kMaxInheritedKeyCount = 64;
+constexpr std::string_view kCloneCommitPrefix = "clone-";
 
 struct NewInode {
   EntryName name;
   Inode inode;
   const CloneRequest* request = nullptr;
-  size_t index = 0;  // Among the entries of `request`.
+  size_t index = 0;                        // Among the entries of `request`.
+  const TreeEntry* predecessor = nullptr;  // In `request`.
 };
 
 struct NewLink {
@@ -40,6 +47,7 @@ struct ClonePlan {
 void add_tree(const CloneRequest& request, ClonePlan& plan) {
   std::vector<std::pair<InodeId, Policy>> clones;  // By entry.
   std::map<InodeId, NewLink> first_links;          // By the ID of the source.
+  const std::vector<const TreeEntry*> predecessors = match_entries(request.tree, request.predecessor);
   for (const TreeEntry& entry : request.tree.entries) {
     const bool is_top = clones.empty();
     const EntryName name = is_top ? request.name : EntryName{clones[entry.parent_index].first, entry.name};
@@ -55,72 +63,195 @@ void add_tree(const CloneRequest& request, ClonePlan& plan) {
     if (const auto [first, is_new] = first_links.emplace(entry.inode.id, NewLink{inode.id, name}); !is_new) {
       plan.links.push_back({first->second.id, name, first->second.name});
     } else {
-      (S_ISDIR(inode.mode) ? plan.directories : plan.others).push_back({name, inode, &request, clones.size() - 1});
+      const size_t index = clones.size() - 1;
+      (S_ISDIR(inode.mode) ? plan.directories : plan.others)
+          .push_back({name, inode, &request, index, predecessors[index]});
     }
   }
 }
 
+// A file of a working copy has this commit ID until its first write. Such commits share their sequences.
+std::string format_clone_commit_id(etcd::Sequence source_sequence, InodeId source_id) {
+  return std::format("{}{}-{}", kCloneCommitPrefix, source_sequence, source_id);
+}
+
+std::string get_commit_id(const TreeEntry& entry) { return entry.history_key.substr(entry.history_key.rfind('/') + 1); }
+
+// Whether the source of `created` has had no write since it was cloned from the present head of the predecessor.
+bool is_unchanged(const NewInode& created) {
+  const TreeEntry& source = created.request->tree.entries[created.index];
+  const Inode& predecessor = created.predecessor->inode;
+  const std::string commit_id = get_commit_id(source);
+  // Compaction may have changed the revision of the predecessor. A snapshot has that commit in an earlier inode.
+  return commit_id == format_clone_commit_id(predecessor.head.sequence, predecessor.id) ||
+         (commit_id.starts_with(std::format("{}{}-", kCloneCommitPrefix, predecessor.head.sequence)) &&
+          source.inode.head.revision == predecessor.head.revision);
+}
+
+struct Creation {
+  Update update;
+  std::vector<EntryCopy> remaining_copies;  // Of a history that does not fit into `update`.
+  bool has_new_sequence = true;
+};
+
 // The state of one call of TreeCloner::clone_trees().
 struct GroupWriter {
-  // Compaction and a synced mark rewrite a history entry, so each attempt reads it again.
-  Result<Update> plan_creation(const NewInode& created, const CallContext& context) const {
-    const CloneRequest& request = *created.request;
-    const std::string& history_key = request.tree.entries[created.index].history_key;
-    EntryHints hints;
-    NamespaceTransaction transaction(etcd, hints, context);
-    if (S_ISREG(created.inode.mode) && !request.predecessor_ids.empty() &&
-        request.predecessor_ids[created.index] != 0) {
-      const Result<Inode> predecessor = transaction.get_inode(request.predecessor_ids[created.index]);
-      if (!has_error_code(predecessor, ErrorCode::kNotFound)) {
-        TRY(transaction.copy_history(TRY(predecessor).id, created.inode.id, predecessor->get_permissions()));
-      }
-    }
-    Update update = transaction.take_update();
-    HistoryEntry entry = commit;
-    entry.head = {.revision = created.inode.head.revision, .is_synced = true};
-    if (entry.head.revision.root && history_key.empty()) {
-      std::ranges::copy(request.tree.retention_conditions, std::back_inserter(update.conditions));
-    } else if (entry.head.revision.root) {
-      const auto stored = TRY(etcd.get(history_key, context));
+  // Compaction rewrites a history entry, so each attempt reads it again.
+  Result<CommitRecord> plan_commit(const NewInode& created, Update& update, const CallContext& context) const {
+    const TreeState& tree = created.request->tree;
+    const TreeEntry& source = tree.entries[created.index];
+    Head head = source.inode.head;
+    if (head.revision.root && source.history_key.empty()) {
+      std::ranges::copy(tree.retention_conditions, std::back_inserter(update.conditions));
+    } else if (head.revision.root) {
+      const auto stored = TRY(etcd.get(source.history_key, context));
       if (!stored) {
         return make_error(ErrorCode::kStale, "{} was changed or removed while it was cloned",
-                          request.tree.format_path(created.index));
+                          tree.format_path(created.index));
       }
-      entry.head.revision = TRY(decode_commit(*stored)).entry.head.revision;
-      update.conditions.push_back(etcd::require_mod_revision(history_key, stored->mod_revision));
+      head = TRY(decode_commit(*stored)).entry.head;
+      update.conditions.push_back(etcd::require_mod_revision(source.history_key, stored->mod_revision));
     }
-    const bool has_commit = entry.head.revision.size > 0 || !history_key.empty();
-    add_creation_writes(created.name, created.inode, update.writes, has_commit ? &entry : nullptr);
-    return update;
+    CommitRecord record{created.inode.id,
+                        created.request->needs_distinct_sequences
+                            ? generate_random_id()
+                            : format_clone_commit_id(head.sequence, source.inode.id),
+                        commit};
+    record.entry.head = {.revision = head.revision, .is_synced = true};
+    return record;
+  }
+
+  // Replaces `record` by the head `inherited` of the predecessor.
+  void inherit_head(const NewInode& created, const HistoryEntry& inherited, CommitRecord& record,
+                    Update& update) const {
+    const format::Revision revision = record.entry.head.revision;
+    record = {created.inode.id, format_inherited_commit_id(inherited.head.sequence), inherited};
+    record.entry.head.revision = revision;
+    record.entry.head.guard_locks.clear();
+    if (inherited.replaced_sequence != inherited.base_sequence) {
+      update.writes.emplace_back(
+          etcd::Put{keys::format_trimmed_head(created.inode.id), encode_trimmed_head(inherited.replaced_sequence)});
+    }
+    const auto [begin, end] = unsynced_writes.equal_range(inherited.inode_id);
+    const auto is_current = [&](const UnsyncedWrite& write) { return write.base_sequence == inherited.head.sequence; };
+    for (UnsyncedWrite write : std::ranges::subrange(begin, end) | std::views::values | std::views::filter(is_current) |
+                                   std::views::take(kMaxInheritedKeyCount)) {
+      write.inode_id = created.inode.id;
+      write.directory_id = created.name.parent;
+      update.writes.emplace_back(make_unsynced_write_put(write));
+    }
+  }
+
+  // Returns the entries that the new file must get beside its head `record`.
+  Result<std::vector<EntryCopy>> plan_history(const NewInode& created, CommitRecord& record, Creation& creation,
+                                              const CallContext& context) const {
+    const Inode& predecessor = created.predecessor->inode;
+    const std::vector<StoredHistoryEntry> history =
+        TRY(etcd::retry_while_compacted(context, [&] { return read_history(etcd, predecessor.id, 0, context); }));
+    etcd::Sequence sequence = created.request->predecessor.sequence;
+    for (const StoredHistoryEntry& stored : history) sequence = std::max(sequence, stored.entry.head.sequence);
+    const auto head = std::ranges::find_if(history, [](const auto& stored) { return stored.entry.was_head; });
+    const bool keeps_head =
+        is_unchanged(created) && head != history.end() && head->key == created.predecessor->history_key;
+    const std::string head_commit_id = get_commit_id(*created.predecessor);
+    const bool has_shared_sequence = head_commit_id.starts_with(kCloneCommitPrefix);
+    // The outer edit of a nested one must still see that the file is unchanged.
+    if (keeps_head && has_shared_sequence && is_working_copy(created.inode)) record.commit_id = head_commit_id;
+    std::optional<Permissions> permissions = predecessor.get_permissions();
+    if (!keeps_head || has_shared_sequence) return plan_history_copy(history, created.inode.id, sequence, permissions);
+
+    inherit_head(created, head->entry, record, creation.update);
+    creation.has_new_sequence = false;
+    if (permissions == created.inode.get_permissions()) permissions.reset();
+    std::vector<EntryCopy> copies;
+    for (auto draft = history.begin(); draft != head; ++draft) {
+      copies.push_back({*draft, {.segment_id = created.inode.id}});
+    }
+    std::ranges::move(plan_history_copy({head + 1, history.end()}, created.inode.id, sequence, permissions),
+                      std::back_inserter(copies));
+    return copies;
+  }
+
+  Result<Creation> plan_creation(const NewInode& created, const CallContext& context) const {
+    Creation creation;
+    Update& update = creation.update;
+    CommitRecord record = TRY(plan_commit(created, update, context));
+    std::vector<EntryCopy>& copies = creation.remaining_copies;
+    if (S_ISREG(created.inode.mode) && created.predecessor != nullptr)
+      copies = TRY(plan_history(created, record, creation, context));
+    const bool has_commit =
+        record.entry.head.revision.size > 0 || !created.request->tree.entries[created.index].history_key.empty();
+    add_creation_writes(created.name, created.inode, update.writes, has_commit ? &record : nullptr);
+    copies.erase(copies.begin(), copies.begin() + add_entry_copies(copies, kMaxWriteCount, update));
+    return creation;
+  }
+
+  Status check_conditions(std::vector<etcd::Compare> conditions, const CallContext& context) const {
+    conditions.push_back(etcd::require_present(lease_key));
+    if (TRY(etcd.execute({std::move(conditions)}, context)).succeeded) return {};
+    return make_error(ErrorCode::kNotFound, "the edit has ended, or its source snapshot has been deleted");
+  }
+
+  Status copy_entries(std::span<const EntryCopy> copies) const {
+    // An entry needs at most two writes.
+    for (const auto planned : copies | std::views::chunk(kMaxWriteCount / 2)) {
+      const CallContext context = contexts.make_context();
+      for (std::vector<EntryCopy> batch(planned.begin(), planned.end());;) {
+        Update update{{etcd::require_present(lease_key)}};
+        add_entry_copies(batch, kMaxWriteCount, update);
+        if (TRY(applier.apply(std::move(update), context))) break;
+        TRY(check_conditions({}, context));
+        batch = TRY(refresh_entry_copies(etcd, batch, context));
+        TRY(check_context(context, "copying a history that keeps changing"));
+      }
+    }
+    return {};
   }
 
   // Creates as many of the first `inodes` as fit into one transaction. Returns their number, or 0 after a conflict.
   Result<size_t> create_first_inodes(std::span<const NewInode> inodes, const CallContext& context) const {
     Update batch{{etcd::require_present(lease_key)}};
+    std::vector<EntryCopy> remaining_copies;
     size_t count = 0;
     for (const NewInode& created : inodes) {
-      Result<Update> update = plan_creation(created, context);
-      if (has_error_code(update, ErrorCode::kConflict)) return 0;
-      if (!update) return std::unexpected(update.error());
-      if (count > 0 && batch.writes.size() + update->writes.size() > kMaxWriteCount) break;
-      std::ranges::move(update->conditions, std::back_inserter(batch.conditions));
-      std::ranges::move(update->writes, std::back_inserter(batch.writes));
+      Creation creation = TRY(plan_creation(created, context));
+      if (count > 0 && batch.writes.size() + creation.update.writes.size() > kMaxWriteCount) break;
+      std::ranges::move(creation.update.conditions, std::back_inserter(batch.conditions));
+      std::ranges::move(creation.update.writes, std::back_inserter(batch.writes));
+      std::ranges::move(creation.remaining_copies, std::back_inserter(remaining_copies));
       ++count;
-      if (created.request->needs_distinct_sequences && S_ISREG(created.inode.mode)) break;
+      if (created.request->needs_distinct_sequences && S_ISREG(created.inode.mode) && creation.has_new_sequence) break;
     }
-    if (TRY(applier.apply(std::move(batch), context))) return count;
-    etcd::Transaction check{inodes.front().request->tree.retention_conditions};
-    check.conditions.push_back(etcd::require_present(lease_key));
-    if (TRY(etcd.execute(check, context)).succeeded) return 0;
-    return make_error(ErrorCode::kNotFound, "the edit has ended, or its source snapshot has been deleted");
+    if (TRY(applier.apply(std::move(batch), context)))
+      return copy_entries(remaining_copies).transform([&] { return count; });
+    TRY(check_conditions(inodes.front().request->tree.retention_conditions, context));
+    return 0;
   }
 
   Status create_inodes(std::span<const NewInode> inodes) const {
-    const CallContext context = contexts.make_context();
-    for (net::Backoff backoff; !inodes.empty();) {
-      const size_t count = TRY(create_first_inodes(inodes, context));
-      if (count == 0 && !backoff.wait(context)) TRY(check_context(context, "cloning files that keep changing"));
+    while (!inodes.empty()) {
+      const CallContext context = contexts.make_context();
+      size_t count = 0;
+      for (net::Backoff backoff; (count = TRY(create_first_inodes(inodes, context))) == 0;) {
+        if (!backoff.wait(context)) TRY(check_context(context, "cloning files that keep changing"));
+      }
       inodes = inodes.subspan(count);
+    }
+    return {};
+  }
+
+  // A link sets the mtime of its directory.
+  Status restore_mtimes(const ClonePlan& plan) const {
+    std::set<InodeId> ids;
+    for (const NewLink& link : plan.links) ids.insert(link.name.parent);
+    const auto has_link = [&](const NewInode& directory) { return ids.contains(directory.inode.id); };
+    for (const auto batch : plan.directories | std::views::filter(has_link) | std::views::chunk(kMaxWriteCount)) {
+      const CallContext context = contexts.make_context();
+      Update update{{etcd::require_present(lease_key)}};
+      for (const NewInode& directory : batch) {
+        update.writes.emplace_back(make_mtime_put(directory.inode.id, directory.inode.mtime, get_wall_time()));
+      }
+      while (!TRY(applier.apply(update, context))) TRY(check_conditions({}, context));
     }
     return {};
   }
@@ -130,19 +261,36 @@ struct GroupWriter {
   const std::string& lease_key;
   const HistoryEntry& commit;
   const ContextFactory& contexts;
+  const std::multimap<InodeId, UnsyncedWrite> unsynced_writes;  // Those that make a confirmation of a predecessor fail.
 };
+
+Result<std::multimap<InodeId, UnsyncedWrite>> read_unsynced_writes(etcd::KeyValueStore& etcd, const ClonePlan& plan,
+                                                                   const ContextFactory& contexts) {
+  std::multimap<InodeId, UnsyncedWrite> writes;
+  for (const auto batch : plan.others | std::views::chunk(etcd::kMaxOperationCount)) {
+    std::set<InodeId> ids;
+    for (const NewInode& created : batch) {
+      if (created.predecessor != nullptr && is_unchanged(created)) ids.insert(created.predecessor->inode.id);
+    }
+    std::erase_if(ids, [&](InodeId id) { return writes.contains(id); });
+    for (const UnsyncedWrite& write : TRY(list_unsynced_writes(etcd, ids, contexts.make_context()))) {
+      if (write.cause == UnsyncedCause::kPolicy || write.cause == UnsyncedCause::kFailedClose)
+        writes.emplace(write.inode_id, write);
+    }
+  }
+  return writes;
+}
 
 }  // namespace
 
 void add_creation_writes(const EntryName& name, const Inode& inode, std::vector<etcd::Operation>& writes,
-                         const HistoryEntry* commit) {
+                         const CommitRecord* commit) {
   writes.emplace_back(etcd::Put{keys::format_entry(name), encode_entry({inode.id, S_ISDIR(inode.mode)})});
   writes.emplace_back(make_attributes_put(inode));
   writes.emplace_back(make_mtime_put(inode.id, inode.mtime, inode.ctime));
   if (S_ISDIR(inode.mode)) writes.emplace_back(etcd::Put{keys::format_subdirectory(name.parent, inode.id)});
   if (!S_ISREG(inode.mode)) return;
-  const CommitRecord record =
-      commit == nullptr ? CommitRecord{inode.id} : CommitRecord{inode.id, generate_random_id(), *commit};
+  const CommitRecord record = commit == nullptr ? CommitRecord{inode.id} : *commit;
   writes.emplace_back(etcd::Put{keys::format_head(inode.id), encode_commit(record)});
   if (commit == nullptr) return;
   writes.emplace_back(etcd::Put{keys::format_history_entry(inode.id, record.commit_id), encode_commit(record)});
@@ -153,7 +301,9 @@ Status TreeCloner::clone_trees(std::span<const CloneRequest> requests, const std
                                const HistoryEntry& commit, const ContextFactory& contexts) {
   ClonePlan plan;
   for (const CloneRequest& request : requests) add_tree(request, plan);
-  const GroupWriter writer{directory_tree_.get_etcd(), applier_, lease_key, commit, contexts};
+  etcd::KeyValueStore& etcd = directory_tree_.get_etcd();
+  const GroupWriter writer{etcd,   applier_, lease_key,
+                           commit, contexts, TRY(read_unsynced_writes(etcd, plan, contexts))};
   for (const auto group : std::span(plan.directories) | std::views::chunk(kGroupSize)) TRY(writer.create_inodes(group));
   const auto groups = std::span(plan.others) | std::views::chunk(kGroupSize);
   TRY(pool_.run_parallel(groups.size(), kConcurrency,
@@ -161,7 +311,7 @@ Status TreeCloner::clone_trees(std::span<const CloneRequest> requests, const std
   for (const NewLink& link : plan.links) {
     TRY(directory_tree_.link(link.id, link.name, contexts.make_context(), link.first_name));
   }
-  return {};
+  return writer.restore_mtimes(plan);
 }
 
 }  // namespace sparsefs::metadata

@@ -4,13 +4,14 @@
 #include "base/thread_pool.h"
 #include "metadata/edit/tree_state.h"
 #include "metadata/namespace/namespace.h"
+#include "metadata/records.h"
 #include "metadata/session/update_applier.h"
 
 namespace sparsefs::metadata {
 
 // Adds the keys of a new inode and its entry. A regular file gets `commit` as its head, or else an empty one.
 void add_creation_writes(const EntryName& name, const Inode& inode, std::vector<etcd::Operation>& writes,
-                         const HistoryEntry* commit = nullptr);
+                         const CommitRecord* commit = nullptr);
 
 struct CloneRequest {
   // Its inodes have the attributes that the clones get. The cloner chooses link counts and inherited policies.
@@ -18,9 +19,9 @@ struct CloneRequest {
   EntryName name;  // Free, and in a directory that no user can change.
   Policy parent_policy;
   InodeId top_id = 0;  // The ID of the top's clone.
-  // Empty, or for each entry a regular file whose history its clone continues, or 0.
-  std::vector<InodeId> predecessor_ids;
-  // Each regular file gets its own transaction. A history has one revision for each sequence, so a rename of one clone
+  // The tree that the clone is to replace, or an empty one. Each file continues the history of its match there.
+  TreeState predecessor;
+  // Each new commit gets its own transaction. A history has one revision for each sequence, so a rename of one clone
   // over another of the same transaction would drop the replaced revision.
   bool needs_distinct_sequences = false;
 };
@@ -32,7 +33,8 @@ class TreeCloner {
   TreeCloner(Namespace& directory_tree, ThreadPool& pool) : directory_tree_(directory_tree), pool_(pool) {}
 
   // Each update is conditional on `lease_key`. Each file whose source has a commit gets a synced one, with the host and
-  // author of `commit`.
+  // author of `commit`, unless that source is an unchanged clone of its predecessor: it then takes over the
+  // predecessor's head, with its sequence, its synced mark and the keys of its unsynced writes.
   Status clone_trees(std::span<const CloneRequest> requests, const std::string& lease_key, const HistoryEntry& commit,
                      const ContextFactory& contexts);
 

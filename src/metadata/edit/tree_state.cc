@@ -73,19 +73,21 @@ Result<TreeState> read_tree_state(etcd::KeyValueStore& etcd, InodeId id, const C
                                           [&](const CallContext& attempt) { return scan_tree(etcd, id, attempt); });
 }
 
-std::vector<InodeId> match_entries(const TreeState& tree, const TreeState& other) {
-  std::map<EntryName, const Inode*> other_inodes;
+std::vector<const TreeEntry*> match_entries(const TreeState& tree, const TreeState& other) {
+  std::map<EntryName, const TreeEntry*> other_entries;
   for (size_t index = 0; index < other.entries.size(); ++index) {
     const TreeEntry& entry = other.entries[index];
-    other_inodes[{index == 0 ? 0 : other.entries[entry.parent_index].inode.id, entry.name}] = &entry.inode;
+    other_entries[{index == 0 ? 0 : other.entries[entry.parent_index].inode.id, entry.name}] = &entry;
   }
-  std::vector<InodeId> ids;
+  std::vector<const TreeEntry*> matches;
   for (const TreeEntry& entry : tree.entries) {
-    const auto found = other_inodes.find({ids.empty() ? 0 : ids[entry.parent_index], entry.name});
-    const bool is_match = found != other_inodes.end() && (found->second->mode & S_IFMT) == (entry.inode.mode & S_IFMT);
-    ids.push_back(is_match ? found->second->id : 0);
+    const TreeEntry* parent = matches.empty() ? nullptr : matches[entry.parent_index];
+    const auto found = other_entries.find({parent == nullptr ? 0 : parent->inode.id, entry.name});
+    const bool is_match =
+        found != other_entries.end() && (found->second->inode.mode & S_IFMT) == (entry.inode.mode & S_IFMT);
+    matches.push_back(is_match ? found->second : nullptr);
   }
-  return ids;
+  return matches;
 }
 
 }  // namespace sparsefs::metadata

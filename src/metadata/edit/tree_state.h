@@ -30,7 +30,7 @@ struct TreeState {
 // Fails with kTooLarge beyond kMaxTreeEntryCount. Each request has the whole timeout of `context`.
 Result<TreeState> read_tree_state(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context);
 
-// For each entry of `tree`, the inode that has the same path and file type in `other`, or 0.
-std::vector<InodeId> match_entries(const TreeState& tree, const TreeState& other);
+// For each entry of `tree`, the entry that has the same path and file type in `other`, or null.
+std::vector<const TreeEntry*> match_entries(const TreeState& tree, const TreeState& other);
 
 }  // namespace sparsefs::metadata

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <set>
 
+#include "metadata/history/history_copy.h"
+
 namespace sparsefs::metadata {
 namespace {
 
@@ -46,6 +48,11 @@ std::vector<PathRevision> assign_positions(std::span<const HistoryEntry> heads, 
 // `entry` is a head in `segments`. Without the reader's inode, a sequence that two files have identifies neither.
 bool is_head_of_reader(const HistoryEntry& entry, std::span<const HistorySegment> segments, ReaderPosition reader) {
   if (entry.head.sequence != reader.head_sequence) return false;
+  const auto is_inherited = [&](const StoredHistoryEntry& stored) {
+    return stored.entry.head.sequence == entry.head.sequence && is_inherited_commit(stored);
+  };
+  if (std::ranges::any_of(segments | std::views::transform(&HistorySegment::entries) | std::views::join, is_inherited))
+    return true;
   if (reader.head_inode_id != 0) return entry.inode_id == reader.head_inode_id;
   return std::ranges::none_of(segments | std::views::transform(&HistorySegment::entries) | std::views::join,
                               [&](const StoredHistoryEntry& other) {

@@ -108,8 +108,7 @@ Result<InodeId> create_result(const EditCall& call, std::span<const Part> parts,
   }
   if (target) {
     top.extended_attributes[metadata::kPreviousAttribute] = std::format("{:016x}", call.edit.id);
-    request.predecessor_ids = metadata::match_entries(
-        request.tree, TRY(metadata::read_tree_state(call.etcd, target->id, call.make_context())));
+    request.predecessor = TRY(metadata::read_tree_state(call.etcd, target->id, call.make_context()));
   }
   TRY(call.clone_trees({&request, 1}));
   if (parts.size() > 1) TRY(commit_parts(call, parts, request.name, id));
