@@ -102,7 +102,7 @@ Bind mounts and containers refer to the outer mount alone. The kernel opens a ba
 
 ## One mount
 
-Before Linux 6.9, without `CAP_SYS_ADMIN` in the initial user namespace, or with `mount.passthrough = false`, there is no backing mount. The same handlers serve
+Before Linux [6.11.6](bugs/early-passthrough-kernels-lose-appends.md), without `CAP_SYS_ADMIN` in the initial user namespace, or with `mount.passthrough = false`, there is no backing mount. The same handlers serve
 the page cache of the only inode, and writes are serialized. The mount says so once at its start.
 
 ## What the tests found

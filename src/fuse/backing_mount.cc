@@ -69,7 +69,7 @@ Result<std::unique_ptr<BackingMount>> BackingMount::mount(Server& server) {
   TRY(backing->channel_->attach_device(device));
   const Channel::Initialization initialization = TRY(backing->channel_->answer_init_request());
   if (!is_passthrough_offered(as_byte_span(initialization.request))) {
-    return make_error(ErrorCode::kUnsupported, "the kernel has no FUSE passthrough, which needs Linux 6.9");
+    return make_error(ErrorCode::kUnsupported, "the kernel has no FUSE passthrough, which needs Linux 6.11.6");
   }
   backing->features_ = initialization.features;
   backing->root_ = std::move(root);

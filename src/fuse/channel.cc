@@ -4,7 +4,6 @@
 
 #include "fuse/crash_recovery.h"
 #include "fuse/raw_request.h"
-#include "fuse/worker_limit.h"
 #include "fuse/write_poller.h"
 #include "fuse/write_receiver.h"
 #include "fuse/writeback_tracker.h"
@@ -123,12 +122,13 @@ ssize_t Channel::read_valid_request(MutableByteSpan buffer) {
 }
 
 bool Channel::serve_request(MutableByteSpan buffer) {
-  begin_request_read();
+  static auto& pause_count = get_counter("worker_pauses", "Pauses of surplus FUSE threads after a small write");
+  if (worker_limit_.begin_request_read()) pause_count.Increment();
   const ssize_t length = read_valid_request(buffer);
   const bool is_connected = length > 0 || (length < 0 && (errno == EINTR || errno == ENOENT));
   // A small write must not pause the one thread that serves a write sequence.
-  end_request_read(length > 0 && decode_header(buffer).opcode == FUSE_WRITE &&
-                   std::cmp_less_equal(length, kMaxSmallWriteSize) && !is_write_sequence_active());
+  WorkerLimit::end_request_read(length > 0 && decode_header(buffer).opcode == FUSE_WRITE &&
+                                std::cmp_less_equal(length, kMaxSmallWriteSize) && !is_write_sequence_active());
   if (length > 0) process_request(session_, buffer.data(), length);
   server_.gate.finish_request();
   end_device_request();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/request.h"
+#include "fuse/worker_limit.h"
 
 namespace sparsefs::fuse {
 
@@ -49,6 +50,7 @@ class Channel {
   Server& server_;
   WorkerPool& workers_;
   fuse_session* const session_;
+  WorkerLimit worker_limit_;
 };
 
 }  // namespace sparsefs::fuse

@@ -12,4 +12,8 @@ std::string read_upstream_kernel_release();
 // and munmap() drops the stores. Those have FUSE_DIRECT_IO_ALLOW_MMAP without Linux commit 9511176bbaee.
 bool loses_direct_mapping_stores(const std::string& release);
 
+// Whether a passthrough write that extends a file leaves the outer inode's size, at which the next direct append then
+// overwrites it. Those releases lack Linux commit 20121d3f58f0.
+bool loses_passthrough_extensions(const std::string& release);
+
 }  // namespace sparsefs::fuse

@@ -10,6 +10,7 @@
 
 #include "base/procfs.h"
 #include "base/spawn.h"
+#include "fuse/kernel_defects.h"
 #include "fuse/raw_request.h"
 #include "fuse/start_checks.h"
 
@@ -49,6 +50,10 @@ bool has_feature(const std::string& features, uint32_t flag) {
 
 Result<std::unique_ptr<BackingMount>> mount_backing_if_allowed(Server& server) {
   if (!server.allows_passthrough) return make_error(ErrorCode::kUnsupported, "mount.passthrough is false");
+  if (const std::string release = read_upstream_kernel_release(); loses_passthrough_extensions(release)) {
+    return make_error(ErrorCode::kUnsupported, "FUSE passthrough loses appends on Linux {}; update to 6.11.6 or later",
+                      release);
+  }
   return BackingMount::mount(server);
 }
 

@@ -2,45 +2,44 @@
 
 #include <unistd.h>
 
-#include <atomic>
-#include <cstdint>
 #include <optional>
 
 namespace sparsefs::fuse {
 namespace {
 
-constexpr int kMaxWorkerCount = 8;
 constexpr useconds_t kPauseMicroseconds = 2000;
-
-std::atomic<int> worker_count = 0;  // Threads in read() or in a small write.
-std::atomic<uint64_t> finished_write_count = 0;
 
 // A thread may exit after any request, so the count follows the lifetime of a thread-local object.
 struct CountedWorker {
-  CountedWorker() { ++worker_count; }
-  ~CountedWorker() { --worker_count; }
+  explicit CountedWorker(std::shared_ptr<std::atomic<int>> worker_count) : count(std::move(worker_count)) { ++*count; }
+  ~CountedWorker() { --*count; }
   CountedWorker(const CountedWorker&) = delete;
   CountedWorker& operator=(const CountedWorker&) = delete;
+
+  const std::shared_ptr<std::atomic<int>> count;
 };
 
 thread_local std::optional<CountedWorker> worker;
 
 }  // namespace
 
-void begin_request_read() {
+bool WorkerLimit::begin_request_read() {
+  bool has_paused = false;
   if (const bool has_finished_small_write = worker.has_value(); has_finished_small_write) {
     worker.reset();
-    ++finished_write_count;
-    while (worker_count >= kMaxWorkerCount) {
-      const uint64_t write_count = finished_write_count;
+    ++finished_write_count_;
+    while (*worker_count_ >= kMaxWorkerCount) {
+      const uint64_t write_count = finished_write_count_;
       ::usleep(kPauseMicroseconds);
-      if (finished_write_count == write_count) break;
+      has_paused = true;
+      if (finished_write_count_ == write_count) break;
     }
   }
-  worker.emplace();
+  worker.emplace(worker_count_);
+  return has_paused;
 }
 
-void end_request_read(bool is_small_write) {
+void WorkerLimit::end_request_read(bool is_small_write) {
   if (!is_small_write) worker.reset();
 }
 

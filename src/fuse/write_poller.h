@@ -3,7 +3,7 @@
 // While one write is in flight at a time, the next follows the reply within the time that waking a thread takes.
 // So the thread that has replied polls the device briefly before it sleeps. During a WriteSequence the other threads
 // also stay out of read(), where each request would wake one (journal/serialized-writes.md). That is the case for one
-// writing thread, for writes that extend a file or have a page-cache reader beside them, and before Linux 6.9.
+// writing thread, for writes that extend a file or have a page-cache reader beside them, and with one mount.
 // A thread also polls after a lookup, which rarely ends a series of requests (journal/small-operations.md).
 namespace sparsefs::fuse {
 

@@ -160,6 +160,9 @@ uint64_t PageCacheGuard::count_mappable_bytes() {
 void PageCacheGuard::forget_pages(ByteRange pages) {
   MutexLock lock(mutex_);
   cached_.erase(pages);
+  // apply_cached_write() fills an uncached page with no read and no invalidation, so nothing else would clear these.
+  stale_.erase(pages);
+  older_stale_.erase(pages);
 }
 
 void PageCacheGuard::reset() {

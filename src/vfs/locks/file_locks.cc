@@ -58,6 +58,7 @@ Status FileLocks::try_set_lock(FileHandle& handle, FileLock request, const Calle
                                ? table_.get_or_add_file(handle.get_node(), databases_.choose_scope(*handle.get_node()))
                                : table_.find_file(*handle.get_node());
   if (!file) return {};
+  table_.retire_reused_owner(*file, handle, request);
   LockAttempt attempt{handle, request, caller};
   const Status status = retry_until_granted(*file, attempt);
   table_.remove_if_unused(std::move(file));
@@ -70,6 +71,7 @@ Status FileLocks::wait_for_lock(FileHandle& handle, FileLock request, const Call
   if (!request.mode) return try_set_lock(handle, request, caller);
   TRY(committer_.check_not_stopped());
   LockedFilePointer file = table_.get_or_add_file(handle.get_node(), databases_.choose_scope(*handle.get_node()));
+  table_.retire_reused_owner(*file, handle, request);
   const LocalLocks locks = table_.get_locks(*file);
   const bool is_release = locks.releases_exclusive_lock(request);
   Status status;
@@ -98,6 +100,7 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
                                                          const Caller& caller) {
   KernelInode& node = *handle.get_node();
   if (LockedFilePointer file = table_.find_file(node)) {
+    table_.retire_reused_owner(*file, handle, request);
     std::optional<FileLock> conflict = find_lasting_conflict(*file, request);
     if (conflict && wait_for_key_deletion(table_, *file, request, caller)) conflict.reset();
     table_.remove_if_unused(std::move(file));
@@ -142,6 +145,13 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
   if (handle.is_mappable() && handle.has_accessed() && !committer_.has_written(handle))
     guard_locks_.record_read(handle);
   return releaser_.close_descriptor(handle, caller, closer_status, std::move(close_status));
+}
+
+void FileLocks::release_description(FileHandle& handle) {
+  LockedFilePointer file = handle.has_requested_lock() ? table_.find_file(*handle.get_node()) : nullptr;
+  if (!file) return;
+  table_.retire_owners(*file, handle);
+  table_.remove_if_unused(std::move(file));
 }
 
 std::optional<FileLock> FileLocks::find_lasting_conflict(LockedFile& file, const FileLock& request) {

@@ -24,6 +24,8 @@ class FileLocks {
   void add_handle(FileHandle& handle) EXCLUDES(table_.mutex);
   // FLUSH, after FileCommitter's `close_status`: releases the caller's record locks. Returns the result of the close.
   Status close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status, Status close_status);
+  // The RELEASE of the outer mount. A mapping of the backing file may keep `handle`, and so its locks.
+  void release_description(FileHandle& handle) EXCLUDES(table_.mutex);
   // RELEASE: releases the locks that were taken through `handle`, and calls FileCommitter::release_handle().
   void release_handle(FileHandle& handle) { releaser_.release_handle(handle); }
   // After a commit of a lock's holder that `node` has not made. Moves it to the head as a lock call does, or else

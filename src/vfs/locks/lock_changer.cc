@@ -108,6 +108,7 @@ Result<bool> LockChanger::try_lock_in_cluster(LockedFile& file, LockAttempt& att
   const bool is_blocking = attempt.wait != nullptr;
   if (is_table_lock && request.mode == LockMode::kShared && is_blocking && !attempt.is_first_of_handle)
     TRY(check_table_not_remote(node));
+  const bool had_fencing_key = !file.fencing_key.empty();
   Result<bool> is_granted = try_extend_grant(file, attempt, locks.get_cluster_range(request, scope));
   if (is_table_lock && request.mode == LockMode::kExclusive && is_granted && (*is_granted || !is_blocking))
     inodes_.get_locks().set_table_remote(node, !*is_granted);
@@ -118,7 +119,8 @@ Result<bool> LockChanger::try_lock_in_cluster(LockedFile& file, LockAttempt& att
     is_granted = make_error(ErrorCode::kStale, "this host has opened the database in inode {} again", file.inode_id);
   }
   if (!is_granted.value_or(false)) {
-    apply_change(file, {}, /*has_failed_flush=*/true);  // Returns a key that was acquired for the request.
+    // Returns a key that was acquired for the request. No lock was granted under that one, so no change depends on it.
+    apply_change(file, {}, /*has_failed_flush=*/had_fencing_key);
     return has_error_code(is_granted, ErrorCode::kDeadlock) ? is_granted : convert_io_result(is_granted);
   }
   MutexLock lock(table_.mutex);

@@ -59,6 +59,25 @@ LockScope LockedFileTable::get_scope(LockedFile& file) {
   return file.scope;
 }
 
+void LockedFileTable::retire_owners(LockedFile& file, const FileHandle& handle) {
+  MutexLock lock(mutex);
+  for (FileLock& held_lock : file.locks.locks) {
+    if (held_lock.handle == &handle) held_lock.owner = ++index.detached_owner_count;
+  }
+}
+
+void LockedFileTable::retire_reused_owner(LockedFile& file, const FileHandle& handle, const FileLock& request) {
+  MutexLock lock(mutex);
+  for (FileLock& held_lock : file.locks.locks) {
+    if (!held_lock.has_same_owner(request) || held_lock.handle == &handle) continue;
+    // The owner of a POSIX lock may use several handles. Without its process ID, it looks like that of an OFD lock.
+    const auto closed = file.closed_handles.find(held_lock.handle);
+    const bool is_ofd_lock = closed != file.closed_handles.end() && closed->second.has_description_lock &&
+                             held_lock.process_id != kUnknownProcess;
+    if (held_lock.family == LockFamily::kFlock || is_ofd_lock) held_lock.owner = ++index.detached_owner_count;
+  }
+}
+
 bool LockedFileTable::is_idle() {
   MutexLock lock(mutex);
   return std::ranges::all_of(index.files, [](const auto& entry) { return entry.second.use_count() == 1; });

@@ -88,6 +88,12 @@ struct LockedFileTable {
   LocalLocks get_locks(LockedFile& file) EXCLUDES(mutex);
   SteadyClock::time_point get_lock_time(LockedFile& file) EXCLUDES(mutex);
   LockScope get_scope(LockedFile& file) EXCLUDES(mutex);
+  // The owner of a flock or an OFD lock is the address of its open file description. The kernel reuses that after the
+  // last close, while the lock lasts until the RELEASE, which a mapping of the backing file delays. These give such
+  // locks an owner that no caller has. The first is for a `handle` whose description has ended. The second must precede
+  // each request through `handle`, which can overtake the first.
+  void retire_owners(LockedFile& file, const FileHandle& handle) EXCLUDES(mutex);
+  void retire_reused_owner(LockedFile& file, const FileHandle& handle, const FileLock& request) EXCLUDES(mutex);
   // Whether no call is running, and no release is left to the background.
   bool is_idle() EXCLUDES(mutex);
 };

@@ -1,4 +1,4 @@
-"""Mounts that read the release of a kernel which loses the stores to a shared mapping of a direct handle."""
+"""Mounts that read the release of a kernel which loses stores to shared mappings, or appends beside passthrough."""
 
 import errno
 import os
@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import TIMEOUT_SECONDS, requires_shared_mappings
+from support.file_model import TIMEOUT_SECONDS, requires_backing_mount, requires_shared_mappings
 from support.jobs import Job
 from support.restricted_mounts import make_mount_command
 from support.users import requires_root
@@ -91,3 +91,11 @@ def test_handover_keeps_the_mappings_that_were_negotiated(testbed, tmp_path, is_
     mount.hand_over(FIXED_RELEASE if is_defective else DEFECTIVE_RELEASE)
     mount.store_to_mapping(b"x" * SIZE, expected_errno=errno.ENODEV if is_defective else None)
     testbed.assert_head(base if is_defective else b"x" * SIZE)
+
+
+@requires_backing_mount
+@pytest.mark.parametrize(("release", "is_refused"), [("6.9.0", True), ("6.11.5", True), ("6.11.6", False)])
+def test_passthrough_is_refused_on_kernels_that_lose_its_appends(testbed, tmp_path, capfd, release, is_refused):
+    testbed.publish_file(size=SIZE)
+    MountWithRelease(testbed, tmp_path / "release", release, {"mount.passthrough": True})
+    assert ("will serialize the writes" in capfd.readouterr().err) == is_refused

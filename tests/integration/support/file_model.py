@@ -28,9 +28,9 @@ FALLOC_FL_PUNCH_HOLE = 2
 SYNC_FILE_RANGE_WRITE = 2
 KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
 MAPPING_OPEN_FLAGS = os.O_RDWR | (os.O_DSYNC if KERNEL_VERSION < (6, 6) else 0)
-HAS_BACKING_MOUNT = KERNEL_VERSION >= (6, 9) and os.geteuid() == 0 and "SPARSEFS_TEST_SINGLE_MOUNT" not in os.environ
+HAS_BACKING_MOUNT = KERNEL_VERSION > (6, 11) and os.geteuid() == 0 and "SPARSEFS_TEST_SINGLE_MOUNT" not in os.environ
 
-requires_backing_mount = pytest.mark.skipif(not HAS_BACKING_MOUNT, reason="FUSE passthrough needs root and Linux 6.9")
+requires_backing_mount = pytest.mark.skipif(not HAS_BACKING_MOUNT, reason="FUSE passthrough needs root and Linux 6.12")
 requires_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
 
 libc = ctypes.CDLL(None, use_errno=True)

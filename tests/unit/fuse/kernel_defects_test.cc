@@ -20,5 +20,15 @@ TEST(KernelDefects, OtherReleasesKeepDirectMappingStores) {
   }
 }
 
+TEST(KernelDefects, FirstReleasesWithPassthroughLoseItsExtensions) {
+  for (const char* release : {"6.9.0", "6.9.12-200.fc40", "6.10.14-arch1-1", "6.11.0", "6.11.5", "6.12.0-rc4"}) {
+    EXPECT_TRUE(loses_passthrough_extensions(release)) << release;
+  }
+  for (const char* release : {"", "5.14.0-503.el9.x86_64", "6.8.12", "6.11.6", "6.11.11-2-pve", "6.12.0", "6.12.0-rc5",
+                              "6.12.0-55.el10_0", "6.12.124", "7.3.0"}) {
+    EXPECT_FALSE(loses_passthrough_extensions(release)) << release;
+  }
+}
+
 }  // namespace
 }  // namespace sparsefs::fuse

@@ -33,6 +33,15 @@ TEST(PageCacheGuardTest, WritebackSkipsDirectWriteUntilPageIsReadAgain) {
   EXPECT_EQ(write_back_page(guard), std::vector{kPage});
 }
 
+TEST(PageCacheGuardTest, ForgottenPageKeepsNoStaleBytes) {
+  PageCacheGuard guard;
+  guard.record_page_read(kPage);
+  EXPECT_TRUE(guard.apply_direct_write(kPage, accept_range).value());
+  guard.forget_pages(kPage);
+  EXPECT_TRUE(guard.apply_cached_write(kPage, accept_range));
+  EXPECT_EQ(write_back_page(guard), std::vector{kPage});
+}
+
 TEST(PageCacheGuardTest, LastPageGetsNoAppendedBytesBeforeTheKernelHasTheirSize) {
   PageCacheGuard guard;
   guard.record_page_read(kPage);
