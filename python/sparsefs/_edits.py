@@ -9,7 +9,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from sparsefs._protocol import StrPath, UnknownOutcomeError, open_handle, read_mount_id, send_query
+from sparsefs._paths import open_parent
+from sparsefs._protocol import StrPath, UnknownOutcomeError, open_handle, send_query
 
 # That many names of any length fit into one query.
 _NAMES_PER_QUERY = 40
@@ -20,11 +21,9 @@ def _encode_name(path: Path) -> str:
 
 
 def resolve_path(path: StrPath) -> Path:
-    """Follows symlinks. Refuses a mount point, because the mount would change what that covers."""
-    resolved = Path(os.path.realpath(os.fsdecode(path)))
-    if resolved.exists() and read_mount_id(resolved) != read_mount_id(resolved.parent):
-        raise OSError(errno.EINVAL, "Is a mount point, and an edit needs its parent", str(resolved))
-    return resolved
+    """Returns the absolute path of the entry that an edit of `path` changes."""
+    with open_parent(path) as (_, target):
+        return target
 
 
 @dataclass(frozen=True)
@@ -64,10 +63,17 @@ def join_edit(target: Path, edit_id: int, relative_path: str) -> Iterator[Edit]:
 
 @contextlib.contextmanager
 def create_edit(path: StrPath, replace: bool) -> Iterator[Edit]:
-    target = resolve_path(path)
-    request = {"command": "edit", "action": "create", "names": [_encode_name(target)], "replace": replace}
-    with open_handle(target.parent, os.O_DIRECTORY) as directory:
-        reply = send_query(directory, request, target)
+    with open_parent(path) as (parent, target), contextlib.ExitStack() as stack:
+        request = {"command": "edit", "action": "create", "names": [_encode_name(target)], "replace": replace}
+        try:
+            descriptor = stack.enter_context(open_handle(".", directory=parent))
+        except PermissionError as error:
+            request["parent"] = os.fstat(parent).st_ino
+            try:
+                descriptor = stack.enter_context(open_handle(target.name, directory=parent))
+            except FileNotFoundError:
+                raise PermissionError(error.errno, error.strerror, str(target.parent)) from None
+        reply = send_query(descriptor, request, target)
     creator_pid = os.getpid()
     with join_edit(target, reply["edit"], reply["path"]) as handle:
         try:
@@ -121,7 +127,8 @@ def clone(source: StrPath, target: StrPath) -> None:
     It moves no data, and `target` appears whole or not at all.
     """
     exists_error = FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), os.fsdecode(target))
-    if os.path.lexists(target):
+    # Unlike lstat(), an open does not use a cached name.
+    with contextlib.suppress(FileNotFoundError), open_handle(target, os.O_PATH | os.O_NOFOLLOW):
         raise exists_error
     with create_edit(target, replace=False) as handle:
         if not handle.send_action("start_from", source)["is_new"]:

@@ -45,8 +45,8 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 @contextlib.contextmanager
-def open_handle(path: StrPath, flags: int = 0) -> Iterator[int]:
-    descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK | flags)
+def open_handle(path: StrPath, flags: int = 0, *, directory: int | None = None) -> Iterator[int]:
+    descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK | flags, dir_fd=directory)
     try:
         yield descriptor
     finally:
@@ -55,8 +55,9 @@ def open_handle(path: StrPath, flags: int = 0) -> Iterator[int]:
             os.close(descriptor)
 
 
-def read_mount_id(path: StrPath) -> str:
-    with open_handle(path, os.O_PATH) as descriptor, open(f"/proc/self/fdinfo/{descriptor}") as lines:
+def read_mount_id(file: StrPath | int) -> str:
+    handle = contextlib.nullcontext(file) if isinstance(file, int) else open_handle(file, os.O_PATH)
+    with handle as descriptor, open(f"/proc/self/fdinfo/{descriptor}") as lines:
         return next(line for line in lines if line.startswith("mnt_id:"))
 
 

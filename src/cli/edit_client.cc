@@ -5,6 +5,7 @@
 #include <map>
 #include <ranges>
 
+#include "cli/resolved_path.h"
 #include "cli/tree_entry.h"
 #include "etcd/etcd_gateway.h"
 #include "fuse/control_client.h"
@@ -14,42 +15,41 @@ namespace {
 
 // That many names of any length fit into one query.
 constexpr size_t kNamesPerQuery = 40;
-constexpr int kMaxSymlinkCount = 40;
-
-// Also follows a symlink to a name that does not exist, as an open with O_CREAT does.
-Result<std::filesystem::path> resolve_path(std::filesystem::path path) {
-  for (int count = 0; count < kMaxSymlinkCount; ++count) {
-    std::error_code error;
-    std::filesystem::path resolved = weakly_canonical(absolute(path, error), error);
-    if (error) return make_error(ErrorCode::kIo, "cannot resolve {}: {}", path.string(), error.message());
-    if (!resolved.has_filename()) resolved = resolved.parent_path();
-    if (!is_symlink(resolved, error)) return resolved;
-    path = resolved.parent_path() / read_symlink(resolved, error);
-  }
-  return make_error(ErrorCode::kIo, "cannot resolve {}: too many symlinks", path.string());
-}
 
 // The mount would change what such a path covers.
-Status check_not_mount_point(const std::filesystem::path& path) {
-  const Result<bool> is_mount_point = TRY(OpenDirectory::open(path.parent_path())).is_mount_point(path.filename());
-  if (has_error_code(is_mount_point, ErrorCode::kNotFound) || !TRY(is_mount_point)) return {};
-  return make_error(ErrorCode::kInvalidArgument, "{} is a mount point, and an edit needs its parent", path.string());
+Status check_not_mount_point(ResolvedPath& target) {
+  if (target.entry.descriptor() < 0 || !TRY(OpenDirectory{std::move(target.entry), target.path}.is_mount_point(""))) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{} is a mount point, and an edit needs its parent",
+                    target.path.string());
+}
+
+Result<nlohmann::json> send_creation(const ResolvedPath& target, bool replaces_head) {
+  nlohmann::json query{{"command", "edit"},
+                       {"action", "create"},
+                       {"names", {etcd::encode_base64(target.path.filename().string())}},
+                       {"replace", replaces_head}};
+  Result<File> handle = open_relative(target.parent, ".", O_RDONLY);
+  if (has_error_code(handle, ErrorCode::kPermissionDenied)) {
+    struct stat attributes{};
+    if (::fstat(target.parent.descriptor(), &attributes) != 0) return make_system_error("fstat");
+    query["parent"] = attributes.st_ino;
+    if (auto file = open_relative(target.parent, target.path.filename(), O_RDONLY)) handle = std::move(file);
+  }
+  return fuse::query_open_file(TRY(std::move(handle)), target.path.parent_path(), query);
 }
 
 }  // namespace
 
 Result<std::unique_ptr<EditClient>> EditClient::create(const std::filesystem::path& path, bool replaces_head) {
   auto client = std::make_unique<EditClient>();
-  const std::filesystem::path& target = client->target_ = TRY(resolve_path(path));
+  ResolvedPath target = TRY(resolve_path(path));
   TRY(check_not_mount_point(target));
-  const nlohmann::json edit = TRY(fuse::query_mount(target.parent_path(),
-                                                    {{"command", "edit"},
-                                                     {"action", "create"},
-                                                     {"names", {etcd::encode_base64(target.filename().string())}},
-                                                     {"replace", replaces_head}},
-                                                    O_RDONLY | O_DIRECTORY));
+  const nlohmann::json edit = TRY(send_creation(target, replaces_head));
+  client->target_ = target.path;
   client->id_ = edit["edit"];
-  client->directory_ = target.parent_path() / edit["path"].get<std::string>();
+  client->directory_ = target.path.parent_path() / edit["path"].get<std::string>();
   client->lease_ = TRY(File::open(client->directory_ / "lease", O_RDONLY));
   return client;
 }

@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "cli/output.h"
+#include "cli/resolved_path.h"
 #include "fuse/control_client.h"
 #include "vfs/control/control_names.h"
 
@@ -52,9 +53,7 @@ Result<bool> copy_unless_changed(const File& source, const File& target, const s
 
 // Returns nothing for a file that has had no commit.
 Result<std::optional<File>> open_head(const File& source, const std::filesystem::path& source_path) {
-  std::error_code error;
-  const std::filesystem::path path = canonical(source_path, error);
-  if (error) return make_error(ErrorCode::kIo, "cannot resolve {}: {}", source_path.string(), error.message());
+  const std::filesystem::path path = TRY(resolve_path(source_path)).path;
   const auto directory = path.parent_path() / vfs::kControlDirectoryName / vfs::kRevisionsDirectoryName;
   for (int attempt = 0; attempt < kMaxHeadAttemptCount; ++attempt) {
     const auto identity = TRY(fuse::query_open_file(source, path, {{"command", "snapshot"}, {"action", "identify"}}));

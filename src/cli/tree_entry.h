@@ -21,7 +21,7 @@ struct OpenDirectory {
   Result<File> open_file(const std::string& name, int flags) const;
   Result<struct stat> read_attributes() const;
   Result<struct stat> read_entry_attributes(const std::string& name) const;
-  // Also true of a bind mount within one filesystem.
+  // Also true of a bind mount within one filesystem. An empty `name` stands for `file` itself.
   Result<bool> is_mount_point(const std::string& name) const;
   Result<std::string> read_symlink(const std::string& name) const;
   Result<std::set<std::string>> list_names() const;

@@ -15,8 +15,9 @@ namespace {
 
 // Between two mounts, copy_file_range would succeed by moving all the data.
 Status check_target(const std::filesystem::path& path, dev_t source_device) {
+  // Unlike lstat(2), an open does not use a cached name.
+  if (File::open(path, O_PATH | O_NOFOLLOW)) return make_error(ErrorCode::kExists, "{} exists", path.string());
   struct stat attributes{};
-  if (lstat(path.c_str(), &attributes) == 0) return make_error(ErrorCode::kExists, "{} exists", path.string());
   if (stat((path.parent_path() / ".").c_str(), &attributes) != 0)
     return make_system_error("cannot create " + path.string());
   if (attributes.st_dev == source_device) return {};

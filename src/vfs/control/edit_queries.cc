@@ -3,9 +3,11 @@
 #include "etcd/etcd_gateway.h"
 #include "metadata/format_version.h"
 #include "metadata/namespace/namespace_transaction.h"
+#include "metadata/records.h"
 #include "vfs/control/control_names.h"
 #include "vfs/edit/clone_origins.h"
 #include "vfs/edit/edit_publisher.h"
+#include "vfs/edit/target_path.h"
 #include "vfs/edit/working_copies.h"
 #include "vfs/edit/write_settler.h"
 
@@ -26,6 +28,7 @@ struct Query {
   uint64_t part_index = 0;
   metadata::Origin origin;
   InodeId clone_id = 0;
+  InodeId parent_id = 0;
 };
 
 Result<Query> decode_query(std::string_view text) {
@@ -36,7 +39,8 @@ Result<Query> decode_query(std::string_view text) {
                 .part_count = object.value("part_count", uint64_t{1}),
                 .part_index = object.value("part", uint64_t{0}),
                 .origin = {object.value("inode", InodeId{0}), object.value("sequence", etcd::Sequence{0})},
-                .clone_id = object.value("clone", InodeId{0})};
+                .clone_id = object.value("clone", InodeId{0}),
+ .parent_id = object.value("parent", InodeId{0})};
     for (const std::string& name : object.value("names", std::vector<std::string>())) {
       query.names.push_back(etcd::decode_base64(name));
     }
@@ -46,7 +50,7 @@ Result<Query> decode_query(std::string_view text) {
   return query ? query : make_error(ErrorCode::kInvalidArgument, "{}", query.error().message);
 }
 
-Result<json> create_edit(EditCall& call, const Inode& directory, const Query& query) {
+Result<json> create_edit(EditCall& call, const Inode& inode, const Query& query) {
   if (call.etcd.get_format_version() < metadata::kMinEditFormatVersion) {
     TRY(metadata::read_format_version(call.etcd, call.make_context()));  // Refreshes the cached version.
   }
@@ -56,14 +60,20 @@ Result<json> create_edit(EditCall& call, const Inode& directory, const Query& qu
                       "to upgrade",
                       metadata::kMinEditFormatVersion, version);
   }
-  if (!S_ISDIR(directory.mode) || query.names.size() != 1 || query.names.front() == kControlDirectoryName) {
+  const bool is_sent_on_target = query.parent_id != 0;
+  if ((!is_sent_on_target && !S_ISDIR(inode.mode)) || query.names.size() != 1 || query.names.front() == kControlDirectoryName) {
     return make_error(ErrorCode::kInvalidArgument, "an edit needs a directory, and one name other than {}",
                       kControlDirectoryName);
   }
   TRY(metadata::validate_name(query.names.front()));
   call.edit = {
-      .target = {directory.id, query.names.front()}, .uid = call.caller.uid, .replaces_head = query.replaces_head};
-  const Inode parent = TRY(call.check_target(TRY(call.find_inode(call.edit.target))));
+      .target = {is_sent_on_target ? query.parent_id : inode.id, query.names.front()}, .uid = call.caller.uid, .replaces_head = query.replaces_head};
+  const std::optional<Inode> target = TRY(call.find_inode(call.edit.target));
+  if (is_sent_on_target && target.value_or(Inode()).id != inode.id) {
+    return make_error(ErrorCode::kConflict, "the queried file does not have the name {} in directory {}",
+                      metadata::quote_name(call.edit.target.name), query.parent_id);
+  }
+  const Inode parent = TRY(call.check_target(target));
   const InodeId id = TRY(metadata::create_edit(call.etcd, call.edit, parent.policy, call.make_context())).id;
   return json{{"edit", id}, {"path", std::format("{}/{}", kControlDirectoryName, metadata::format_edit_name(id))}};
 }
@@ -105,6 +115,11 @@ Result<json> EditQueries::run_query(KernelInodeKind kind, const Inode& inode, st
   if (kind != KernelInodeKind::kInode && !reads_handle) return make_error(ErrorCode::kReadOnly, "history is read-only");
   // A handle for writing alone does not show that the caller may read.
   if (reads_handle && inode.uid != caller.uid) TRY(call.check_access(inode, S_IROTH, "the source"));
+  if (query.action == "locate") {
+    if (!S_ISDIR(inode.mode)) return make_error(ErrorCode::kInvalidArgument, "the action needs a directory");
+    TRY(locate_directory(call, inode.id));
+    return json::object();
+  }
   if (query.action == "create") return create_edit(call, inode, query);
   const auto make_empty_reply = [] { return json::object(); };
   if (query.action == "set_origin") return set_origin(call, inode.id, query.origin).transform(make_empty_reply);

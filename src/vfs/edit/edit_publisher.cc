@@ -3,13 +3,13 @@
 #include <ranges>
 
 #include "metadata/edit/directory_successors.h"
-#include "metadata/edit/edit_collection.h"
 #include "metadata/edit/lost_writes.h"
 #include "metadata/edit/replacement_marks.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 #include "vfs/edit/part_committer.h"
 #include "vfs/edit/protected_entries.h"
+#include "vfs/edit/target_path.h"
 #include "vfs/edit/working_copies.h"
 #include "vfs/edit/write_settler.h"
 #include "vfs/inode/inode_table.h"
@@ -26,17 +26,18 @@ std::unexpected<Error> make_changed_error(const EditCall& call) {
   return make_error(ErrorCode::kConflict, "{} has changed since the edit began", quote_name(call.edit.target.name));
 }
 
-Status check_parent_is_current(const EditCall& call) {
-  if (!TRY(metadata::is_in_previous_state(call.etcd, call.edit.target.parent, call.make_context()))) return {};
-  return make_error(ErrorCode::kConflict, "another edit has replaced a directory above {}",
-                    quote_name(call.edit.target.name));
-}
-
+// The collection of an edit removes its result too, so a missing entry alone does not show a rename.
 Result<bool> is_published(const EditCall& call) {
   const metadata::Edit& edit = call.edit;
   if (edit.result_id == 0) return has_committed_parts(call, TRY(call.find_inode(edit.target)).value_or(Inode()).id);
-  return TRY(call.find_inode(metadata::make_result_name(edit.id, edit.result_id))).value_or(Inode()).id !=
-         edit.result_id;
+  const std::optional<Inode> entry = TRY(call.find_inode(metadata::make_result_name(edit.id, edit.result_id)));
+  if (entry) return entry->id != edit.result_id;
+  Status status = call.directory_tree.get_inode(edit.result_id, call.make_context()).transform([](const Inode&) {});
+  if (has_error_code(status, ErrorCode::kNotFound)) {
+    status = metadata::check_edit_is_live(call.etcd, edit, call.make_context());
+  }
+  if (status) return true;
+  return make_error(ErrorCode::kUnavailable, "cannot tell whether the edit was published: {}", status.error().message);
 }
 
 // Only the working copy is published, so the edit would drop the data of another entry beside it, such as NAME.npy or
@@ -148,9 +149,11 @@ Status prepare_exchange(const EditCall& call, InodeId target_id) {
   return call.edit.replaces_head ? Status() : check_unchanged(TRY(mark_tree(call, std::move(tree))));
 }
 
-Status rename_result(const EditCall& call, const std::optional<Inode>& target) {
+// With `is_first_call`, no other call can have sent the rename.
+Result<PathConditions> rename_result(const EditCall& call, const std::optional<Inode>& target, bool is_first_call) {
   const metadata::Edit& edit = call.edit;
   const CallContext context = call.make_context();
+  Result<PathConditions> path = PathConditions();
   // An error other than kConflict ends the attempts of the rename.
   const auto make_fence = [&](std::span<const Inode> inodes) -> Result<std::vector<etcd::Compare>> {
     if (inodes.front().id != edit.result_id || (target && inodes.back().id != target->id)) {
@@ -159,7 +162,11 @@ Status rename_result(const EditCall& call, const std::optional<Inode>& target) {
     TRY(metadata::check_edit_is_live(call.etcd, edit, context));
     TRY(call.check_target(target ? std::optional(inodes.back()) : std::nullopt));
     if (target) TRY(prepare_exchange(call, target->id));
-    return std::vector{etcd::require_present(edit.get_lease_key())};
+    path = check_target_path(call);
+    if (has_error_code(path, ErrorCode::kConflict)) return make_error(ErrorCode::kStale, "the path has changed");
+    std::vector<etcd::Compare> conditions = TRY(path).conditions;
+    conditions.push_back(etcd::require_present(edit.get_lease_key()));
+    return conditions;
   };
   const auto change = TRY(call.mount.name_locks.begin_change({edit.target}, context));
   const auto result =
@@ -169,15 +176,17 @@ Status rename_result(const EditCall& call, const std::optional<Inode>& target) {
   call.mount.inodes.get_names().record_name_change(edit.target);
   if (!has_error_code(result, ErrorCode::kStale) && !has_error_code(result, ErrorCode::kExists) &&
       !has_error_code(result, ErrorCode::kNotFound)) {
-    return result.transform([](const auto& /*renamed*/) {});
+    TRY(result);
+    return path.value_or(PathConditions());
   }
-  // The rename of an earlier call may have arrived meanwhile.
-  if (TRY(is_published(call))) return {};
+  if (!is_first_call && TRY(is_published(call))) return PathConditions();
   TRY(metadata::check_edit_is_live(call.etcd, edit, context));
+  TRY(check_target_path(call));
   return make_changed_error(call);
 }
 
-Status publish_parts(EditCall& call, std::span<const Part> parts) {
+// Returns the conditions that the publication had.
+Result<PathConditions> publish_parts(EditCall& call, std::span<const Part> parts) {
   metadata::Edit& edit = call.edit;
   const std::optional<Inode> target = TRY(call.find_inode(edit.target));
   if (!edit.replaces_head && target.value_or(Inode()).id != edit.base.inode_id) return make_changed_error(call);
@@ -188,11 +197,12 @@ Status publish_parts(EditCall& call, std::span<const Part> parts) {
   }
   if (target && S_ISREG(target->mode) && edit.result_id == 0) return commit_parts(call, parts, edit.target, target->id);
   if (target && S_ISREG(target->mode)) return make_changed_error(call);
+  InodeId created_id = 0;
   if (edit.result_id == 0) {
-    const InodeId result_id = TRY(create_result(call, parts, parent, target));
-    edit = TRY(metadata::set_edit_result(call.etcd, edit.id, result_id, call.make_context()));
+    created_id = TRY(create_result(call, parts, parent, target));
+    edit = TRY(metadata::set_edit_result(call.etcd, edit.id, created_id, call.make_context()));
   }
-  return rename_result(call, target);
+  return rename_result(call, target, /*is_first_call=*/edit.result_id == created_id);
 }
 
 // An error must show that the outcome is unknown, because the target has changed.
@@ -215,13 +225,15 @@ Status publish_edit(EditCall& call) {
   if (TRY(is_published(call))) return mark_replaced_tree(call);
   TRY(metadata::check_edit_is_live(call.etcd, call.edit, call.make_context()));
   const std::vector<Part> parts = TRY(settle_parts(call));
-  TRY(check_parent_is_current(call));
-  TRY(publish_parts(call, parts));
+  const PathConditions path = TRY(publish_parts(call, parts));
   TRY(mark_replaced_tree(call));
+  if (path.is_complete) return {};
   // An edit with `replaces_head` may have replaced an ancestor and not yet marked it. The update is then only in its
   // previous state.
-  const Status status = check_parent_is_current(call);
-  return has_error_code(status, ErrorCode::kConflict) ? status : Status();
+  Status status = check_not_replaced(call, call.edit.target.parent);
+  if (status || status.error().code == ErrorCode::kConflict) return status;
+  return make_error(ErrorCode::kUnavailable, "cannot tell whether the edit went to a replaced tree: {}",
+                    status.error().message);
 }
 
 Status add_clones(const EditCall& call, const Inode& directory, std::span<const std::string> names) {

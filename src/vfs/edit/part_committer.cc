@@ -23,7 +23,7 @@ class PartCommitter {
   PartCommitter(const EditCall& call, std::span<const Part> parts, const EntryName& name)
       : call_(call), edit_(call.edit), session_(call.services.session), parts_(parts), name_(name) {}
 
-  Status commit_parts(InodeId id) {
+  Result<PathConditions> commit_parts(InodeId id) {
     const bool is_target = name_ == edit_.target;
     TRY(pin_parts());
     const metadata::Origin origin = edit_.part_count == 0 ? TRY(find_common_origin(id)) : edit_.base;
@@ -47,17 +47,22 @@ class PartCommitter {
         .author = call_.author,
         .guarded_name = name_};
     TRY(merge_parts(origin, is_base, request));
+    const PathConditions path = is_target ? TRY(check_target_path(call_)) : PathConditions();
     if (is_target) {
-      etcd::Transaction extension{{locks.make_condition()}};
+      etcd::Transaction extension{path.conditions};
+      extension.conditions.push_back(locks.make_condition());
       TRY(add_attribute_changes(extension));
       request.extension = std::make_shared<etcd::Transaction>(std::move(extension));
       request.guard_locks = locks.list_guard_locks(head_.inode.head);
     }
     const Result<metadata::CommitResult> result = send_commit(request);
-    if (has_error_code(result, ErrorCode::kConflict) && is_target) TRY(locks.check_no_other_holder());
+    if (has_error_code(result, ErrorCode::kConflict) && is_target) {
+      TRY(locks.check_no_other_holder());
+      TRY(check_target_path(call_));
+    }
     show_commit(call_, head_.inode, request, TRY(result));
     locks.update_locked_file();
-    return {};
+    return path;
   }
 
  private:
@@ -193,7 +198,7 @@ class PartCommitter {
 
 }  // namespace
 
-Status commit_parts(const EditCall& call, std::span<const Part> parts, const EntryName& name, InodeId id) {
+Result<PathConditions> commit_parts(const EditCall& call, std::span<const Part> parts, const EntryName& name, InodeId id) {
   return PartCommitter(call, parts, name).commit_parts(id);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "vfs/edit/edit_call.h"
+#include "vfs/edit/target_path.h"
 
 // The conditional commit of clones onto their origin. It stores at most tree nodes, and no file data.
 namespace sparsefs::vfs {
@@ -14,8 +14,8 @@ struct Part {
 };
 
 // Makes one synced commit to the regular file `id`, which must have `name`, with the changes of the heads of `parts`.
-// Its errors are those of publish_edit().
-Status commit_parts(const EditCall& call, std::span<const Part> parts, const EntryName& name, InodeId id);
+// Returns the conditions that it had on the path. Its errors are those of publish_edit().
+Result<PathConditions> commit_parts(const EditCall& call, std::span<const Part> parts, const EntryName& name, InodeId id);
 
 // Makes this host's next open or stat of `inode` get a commit that no open file has made. Readers keep their revision.
 void show_commit(const EditCall& call, Inode inode, const metadata::CommitRequest& request,

@@ -1,0 +1,59 @@
+"""Resolves paths by opens. os.path.realpath() uses names that the kernel has cached, which other hosts can change."""
+
+import contextlib
+import errno
+import os
+import stat
+from collections.abc import Iterator
+from pathlib import Path
+
+from sparsefs._protocol import ConflictError, StrPath, open_handle, read_mount_id, send_query
+
+_MAX_SYMLINK_COUNT = 40
+_MAX_LOCATION_COUNT = 3
+
+
+def _is_path_of(path: str, descriptor: int) -> bool:
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError), open_handle(path, os.O_PATH) as found:
+        return os.path.sameopenfile(found, descriptor)
+    return False
+
+
+def _read_directory_path(directory: int) -> Path:
+    """After another host's rename, the kernel has the old path of an open directory until the mount locates it."""
+    location_count = 0
+    while not _is_path_of(path := os.readlink(f"/proc/self/fd/{directory}"), directory):
+        if location_count == _MAX_LOCATION_COUNT:
+            raise ConflictError(errno.ESTALE, "The directory no longer has this path", path)
+        location_count += 1
+        with open_handle(".", directory=directory) as descriptor:
+            send_query(descriptor, {"command": "edit", "action": "locate"}, path)
+    return Path(path)
+
+
+@contextlib.contextmanager
+def open_parent(path: StrPath) -> Iterator[tuple[int, Path]]:
+    """Finds the entry that an open with O_CREAT would use. Yields an O_PATH descriptor of its parent, and its path.
+
+    Refuses a mount point, because the mount would change what that covers.
+    """
+    remaining = Path(os.fsdecode(path))
+    parent = None
+    with contextlib.ExitStack() as stack:
+        for _ in range(_MAX_SYMLINK_COUNT):
+            if remaining.name in ("", ".."):
+                with open_handle(remaining, os.O_PATH, directory=parent) as directory:
+                    remaining = _read_directory_path(directory)
+            parent = stack.enter_context(open_handle(remaining.parent, os.O_PATH | os.O_DIRECTORY, directory=parent))
+            with (
+                contextlib.suppress(FileNotFoundError),
+                open_handle(remaining.name or ".", os.O_PATH | os.O_NOFOLLOW, directory=parent) as entry,
+            ):
+                if stat.S_ISLNK(os.fstat(entry).st_mode):
+                    remaining = Path(os.readlink("", dir_fd=entry))
+                    continue
+                if not remaining.name or read_mount_id(entry) != read_mount_id(parent):
+                    raise OSError(errno.EINVAL, "Is a mount point, and an edit needs its parent", os.fsdecode(path))
+            yield parent, _read_directory_path(parent) / remaining.name
+            return
+    raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), os.fsdecode(path))
