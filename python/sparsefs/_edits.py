@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from sparsefs._paths import open_parent
+from sparsefs._paths import open_parent, run_on_current_file
 from sparsefs._protocol import StrPath, UnknownOutcomeError, open_handle, send_query
 
 # That many names of any length fit into one query.
@@ -43,10 +43,13 @@ class Edit:
         request = {"command": "edit", "action": action, "edit": self.edit_id, **fields}
         if path is None:
             return send_query(self.lease, request, self.target)
-        with open_handle(path) as descriptor:
+
+        def send_on_handle(descriptor: int) -> Any:
             if os.fstat(descriptor).st_dev != os.fstat(self.lease).st_dev:
                 raise OSError(errno.EXDEV, f"Not on the mount of {self.target}", os.fsdecode(path))
             return send_query(descriptor, request, path)
+
+        return run_on_current_file(path, send_on_handle)
 
     def publish(self) -> None:
         try:

@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, NamedTuple
 
-from sparsefs._protocol import StrPath, open_handle, send_query
+from sparsefs._paths import run_on_current_file
+from sparsefs._protocol import StrPath, send_query
 
 
 @dataclass(frozen=True)
@@ -31,8 +32,7 @@ class ByteRange(NamedTuple):
 
 def log(path: StrPath) -> list[Revision]:
     """Returns the retained revisions of the file `path`, newest first."""
-    with open_handle(path) as descriptor:
-        entries = send_query(descriptor, {"command": "log"}, path)
+    entries = run_on_current_file(path, lambda descriptor: send_query(descriptor, {"command": "log"}, path))
     return [
         Revision(
             sequence=entry["sequence"],
@@ -61,8 +61,9 @@ def diff(path: StrPath, from_sequence: int | None = None, to_sequence: int | Non
         except (IndexError, ValueError):
             message = f"No retained revision precedes to_sequence={to_sequence}"
             raise FileNotFoundError(errno.ENOENT, message, os.fsdecode(path)) from None
-    ranges: list[ByteRange] = []
-    with open_handle(path) as descriptor:
+
+    def read_ranges(descriptor: int) -> list[ByteRange]:
+        ranges: list[ByteRange] = []
         while True:
             offset = sum(ranges[-1]) if ranges else 0
             request = {"command": "diff", "from": from_sequence, "to": to_sequence, "offset": offset}
@@ -71,3 +72,5 @@ def diff(path: StrPath, from_sequence: int | None = None, to_sequence: int | Non
             if not page or page[0]["offset"] < offset:
                 return ranges
             ranges += [ByteRange(entry["offset"], entry["length"]) for entry in page]
+
+    return run_on_current_file(path, read_ranges)

@@ -4,13 +4,17 @@ import contextlib
 import errno
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import TypeVar
 
 from sparsefs._protocol import ConflictError, StrPath, open_handle, read_mount_id, send_query
 
+_Result = TypeVar("_Result")
+
 _MAX_SYMLINK_COUNT = 40
 _MAX_LOCATION_COUNT = 3
+_MAX_REOPEN_COUNT = 10
 
 
 def _is_path_of(path: str, descriptor: int) -> bool:
@@ -57,3 +61,20 @@ def open_parent(path: StrPath) -> Iterator[tuple[int, Path]]:
             yield parent, _read_directory_path(parent) / remaining.name
             return
     raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), os.fsdecode(path))
+
+
+def run_on_current_file(path: StrPath, function: Callable[[int], _Result]) -> _Result:
+    """Calls `function` with a descriptor of `path`, and again if it fails and another host has replaced that file."""
+    failed_inode, failure = None, OSError()
+    for _ in range(_MAX_REOPEN_COUNT):
+        with open_handle(path) as descriptor:
+            inode = os.fstat(descriptor).st_ino
+            if inode == failed_inode:
+                break
+            try:
+                return function(descriptor)
+            except OSError as error:
+                if error.errno not in (errno.ENOENT, errno.EIO):
+                    raise
+                failed_inode, failure = inode, error
+    raise failure

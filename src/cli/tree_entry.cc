@@ -90,7 +90,8 @@ Result<struct stat> OpenDirectory::read_entry_attributes(const std::string& name
 Result<bool> OpenDirectory::is_mount_point(const std::string& name) const {
   constexpr uint64_t kMountRootAttribute = 0x2000;  // STATX_ATTR_MOUNT_ROOT, which the build's kernel headers lack.
   struct statx attributes{};
-  TRY(check_call(::statx(file.descriptor(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH, 0, &attributes), "stat", name));
+  TRY(check_call(::statx(file.descriptor(), name.c_str(), AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH, 0, &attributes), "stat",
+                 name));
   return (attributes.stx_attributes & kMountRootAttribute) != 0;
 }
 

@@ -59,18 +59,21 @@ Result<std::vector<std::string>> insert_path(std::vector<std::string> command, c
 std::atomic<int> received_signal = 0;
 std::atomic<pid_t> child_pid = 0;
 
-void handle_stop_signal(int signal_number, siginfo_t* information, void* /*context*/) {
-  received_signal = signal_number;
+void forward_signal(int signal_number, siginfo_t* information, void* /*context*/) {
+  const pid_t pid = child_pid;
+  // A scheduler sends these to ask a running job for a last save.
+  const bool is_warning = pid != 0 && (signal_number == SIGUSR1 || signal_number == SIGUSR2);
+  if (!is_warning) received_signal = signal_number;
   // A terminal signals the child too.
-  if (const pid_t pid = child_pid; pid != 0 && information->si_code != SI_KERNEL) ::kill(pid, signal_number);
+  if (pid != 0 && information->si_code != SI_KERNEL) ::kill(pid, signal_number);
 }
 
 void install_signal_handlers() {
-  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, SIGQUIT}) {
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2}) {
     struct sigaction action = {};
     ::sigaction(signal_number, nullptr, &action);
     if (action.sa_handler == SIG_IGN) continue;
-    action.sa_sigaction = handle_stop_signal;
+    action.sa_sigaction = forward_signal;
     action.sa_flags = SA_SIGINFO | SA_RESTART;
     ::sigaction(signal_number, &action, nullptr);
   }

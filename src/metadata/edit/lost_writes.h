@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "metadata/inode.h"
@@ -9,9 +10,12 @@
 namespace sparsefs::metadata {
 
 // Stores it in each of the inodes `ids` that is such a file. Must precede the deletion of the host's pins on them.
+// A clone gets one that fails its merge until its next commit, unless its head is not the one in `base_sequences`.
 Status record_lost_writes(etcd::KeyValueStore& etcd, std::span<const InodeId> ids, const std::string& host_name,
-                          const CallContext& context);
+                          const CallContext& context, const std::map<InodeId, etcd::Sequence>& base_sequences = {});
 // Fails with kIo if `inode` has it.
 Status check_no_lost_write(const Inode& inode);
+// The same for a clone. `description` names it in the error.
+Status check_no_lost_clone_write(const Inode& clone, std::string_view description);
 
 }  // namespace sparsefs::metadata

@@ -60,6 +60,13 @@ Status revoke_replacement_marks(etcd::KeyValueStore& etcd, std::span<const etcd:
                                 const CallContext& context) {
   for (const etcd::KeyValue& key : marks) {
     const ReplacementMark mark = TRY(decode_mark(key));
+    if (mark.result_id == 0 && !mark.has_outside_link) {
+      const Result<Edit> edit = read_edit(etcd, mark.edit_id, context);
+      if (!has_error_code(edit, ErrorCode::kNotFound)) {
+        return make_error(ErrorCode::kStale, "{} has ended, so its working copy cannot change",
+                          format_edit_name(TRY(edit).id));
+      }
+    }
     const auto entry = TRY(etcd.get(keys::format_entry(make_result_name(mark.edit_id, mark.result_id)), context));
     const bool is_pending = entry && TRY(decode_entry(*entry)).id == mark.result_id;
     if (entry && !is_pending && !mark.has_outside_link) {

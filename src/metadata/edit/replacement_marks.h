@@ -13,7 +13,8 @@ namespace sparsefs::metadata {
 std::string format_replacement_marks(InodeId id);
 
 // Marks each inode of `tree`, which `edit.result_id` is to replace or has replaced. Returns false if an inode was
-// removed meanwhile, or the edit has ended.
+// removed meanwhile, or the edit has ended. With no `edit.result_id`, `tree` is a working copy, whose updates fail from
+// now on.
 Result<bool> put_replacement_marks(etcd::KeyValueStore& etcd, const Edit& edit, const TreeState& tree,
                                    const ContextFactory& contexts);
 

@@ -1,6 +1,6 @@
 #include "metadata/session/host_fencing.h"
 
-#include <set>
+#include <ranges>
 
 #include "metadata/edit/edit_names.h"
 #include "metadata/edit/lost_writes.h"
@@ -24,13 +24,16 @@ Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, cons
 
 Result<bool> fence_host(etcd::KeyValueStore& etcd, const HostRegistration& host, const CallContext& context) {
   if (host.role == Role::kMount && etcd.get_format_version() >= kMinEditFormatVersion) {
-    std::set<InodeId> ids;
+    std::map<InodeId, etcd::Sequence> base_sequences;
     const auto add_pin = [&](const etcd::KeyValue& key) -> Status {
-      if (key.key.ends_with("/base")) ids.insert(TRY(decode_base_pin(key)).inode_id);
+      if (!key.key.ends_with("/base")) return {};
+      const auto pin = TRY(decode_base_pin(key));
+      base_sequences[pin.inode_id] = std::max(base_sequences[pin.inode_id], pin.head.value_or(Head()).sequence);
       return {};
     };
     TRY(etcd.scan(keys::format_session_pins(host.session_id), 0, add_pin, context));
-    TRY(record_lost_writes(etcd, std::vector(ids.begin(), ids.end()), host.name, context));
+    const auto ids = base_sequences | std::views::keys | std::ranges::to<std::vector>();
+    TRY(record_lost_writes(etcd, ids, host.name, context, base_sequences));
   }
   return delete_registration(etcd, host.session_id,
                              {etcd::require_mod_revision(keys::format_host(host.session_id), host.heartbeat)}, context);

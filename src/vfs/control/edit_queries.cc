@@ -40,7 +40,7 @@ Result<Query> decode_query(std::string_view text) {
                 .part_index = object.value("part", uint64_t{0}),
                 .origin = {object.value("inode", InodeId{0}), object.value("sequence", etcd::Sequence{0})},
                 .clone_id = object.value("clone", InodeId{0}),
- .parent_id = object.value("parent", InodeId{0})};
+                .parent_id = object.value("parent", InodeId{0})};
     for (const std::string& name : object.value("names", std::vector<std::string>())) {
       query.names.push_back(etcd::decode_base64(name));
     }
@@ -61,13 +61,15 @@ Result<json> create_edit(EditCall& call, const Inode& inode, const Query& query)
                       metadata::kMinEditFormatVersion, version);
   }
   const bool is_sent_on_target = query.parent_id != 0;
-  if ((!is_sent_on_target && !S_ISDIR(inode.mode)) || query.names.size() != 1 || query.names.front() == kControlDirectoryName) {
+  if ((!is_sent_on_target && !S_ISDIR(inode.mode)) || query.names.size() != 1 ||
+      query.names.front() == kControlDirectoryName) {
     return make_error(ErrorCode::kInvalidArgument, "an edit needs a directory, and one name other than {}",
                       kControlDirectoryName);
   }
   TRY(metadata::validate_name(query.names.front()));
-  call.edit = {
-      .target = {is_sent_on_target ? query.parent_id : inode.id, query.names.front()}, .uid = call.caller.uid, .replaces_head = query.replaces_head};
+  call.edit = {.target = {is_sent_on_target ? query.parent_id : inode.id, query.names.front()},
+               .uid = call.caller.uid,
+               .replaces_head = query.replaces_head};
   const std::optional<Inode> target = TRY(call.find_inode(call.edit.target));
   if (is_sent_on_target && target.value_or(Inode()).id != inode.id) {
     return make_error(ErrorCode::kConflict, "the queried file does not have the name {} in directory {}",
@@ -81,7 +83,7 @@ Result<json> create_edit(EditCall& call, const Inode& inode, const Query& query)
 Status run_lease_action(EditCall& call, const Query& query) {
   if (query.action == "start") {
     const auto tree = TRY(start_edit(call, query.part_count));
-    return query.part_count == 0 ? Status() : create_working_copies(call, tree);
+    return query.part_count == 0 ? Status() : create_working_copies(call, tree, tree);
   }
   if (query.action == "end") {
     TRY(metadata::end_edit(call.etcd, call.edit, {}, call.make_context()));
@@ -134,8 +136,7 @@ Result<json> EditQueries::run_query(KernelInodeKind kind, const Inode& inode, st
   }
   if (query.action == "start_from") {
     const metadata::TreeState source = TRY(read_source(call, kind, inode, snapshots_));
-    TRY(start_edit(call, 1));
-    TRY(create_working_copies(call, source));
+    TRY(create_working_copies(call, source, TRY(start_edit(call, 1))));
   } else if (query.action == "add_clones") {
     TRY(add_clones(call, inode, query.names));
   } else if (inode.id == call.edit.get_lease_id()) {

@@ -1,6 +1,8 @@
 #include "vfs/edit/edit_call.h"
 
 #include "metadata/records.h"
+#include "vfs/inode/handle.h"
+#include "vfs/inode/inode_table.h"
 
 namespace sparsefs::vfs {
 
@@ -40,6 +42,11 @@ Status EditCall::check_source(const metadata::TreeState& tree) const {
     TRY(check_access(inode, S_ISDIR(inode.mode) ? S_IROTH | S_IXOTH : S_IROTH, tree.format_path(index)));
   }
   return {};
+}
+
+bool EditCall::may_have_changes(KernelInode& node) const {
+  const auto file = node.is_virtual() ? nullptr : mount.inodes.get_file(node);
+  return file && (file->get_state().is_dirty || node.get_handles().has_handle(&FileHandle::is_mappable));
 }
 
 Status EditCall::clone_trees(std::span<const metadata::CloneRequest> requests) const {

@@ -41,6 +41,8 @@ struct EditCall {
   Result<Inode> check_target(const std::optional<Inode>& target) const;
   // Checks that the caller may read, or owns, each file and directory.
   Status check_source(const metadata::TreeState& tree) const;
+  // Whether an open file of this host may have changes that are not committed, stores to mappings included.
+  bool may_have_changes(KernelInode& node) const;
   Status clone_trees(std::span<const metadata::CloneRequest> requests) const;
 
   EditServices& mount;

@@ -6,8 +6,10 @@
 #include "metadata/edit/lost_writes.h"
 #include "metadata/edit/replacement_marks.h"
 #include "metadata/keys.h"
+#include "metadata/namespace/subtree_files.h"
 #include "metadata/records.h"
 #include "vfs/edit/part_committer.h"
+#include "vfs/edit/pending_commits.h"
 #include "vfs/edit/protected_entries.h"
 #include "vfs/edit/target_path.h"
 #include "vfs/edit/working_copies.h"
@@ -40,23 +42,83 @@ Result<bool> is_published(const EditCall& call) {
   return make_error(ErrorCode::kUnavailable, "cannot tell whether the edit was published: {}", status.error().message);
 }
 
+Result<TreeState> read_tree(const EditCall& call, InodeId id) {
+  return metadata::read_tree_state(call.etcd, id, call.make_context());
+}
+
+bool have_same_inodes(const TreeState& left, const TreeState& right) {
+  const auto get_id = [](const metadata::TreeEntry& entry) { return entry.inode.id; };
+  return std::ranges::equal(left.entries, right.entries, {}, get_id, get_id);
+}
+
+// Marks every inode that `tree` has by now for `edit`, and returns its state after that.
+Result<TreeState> mark_tree(const EditCall& call, const metadata::Edit& edit, TreeState tree) {
+  for (const CallContext context = call.make_context();;) {
+    const bool is_marked = TRY(metadata::put_replacement_marks(call.etcd, edit, tree, call.contexts));
+    if (!is_marked) TRY(metadata::check_edit_is_live(call.etcd, edit, context));
+    TreeState later_tree = TRY(read_tree(call, tree.entries.front().inode.id));
+    if (is_marked && have_same_inodes(tree, later_tree)) return later_tree;
+    TRY(metadata::check_context(context, "marking a tree that keeps changing"));
+    tree = std::move(later_tree);
+  }
+}
+
+// Returns the directory of each part, followed by its entries, with only their inodes and names.
 // Only the working copy is published, so the edit would drop the data of another entry beside it, such as NAME.npy or
 // NAME-wal. An empty file, such as a lock file, has none. Requires the writes to be settled.
-Status check_no_other_output(const EditCall& call, uint64_t part_index) {
-  for (std::string after;;) {
-    const auto page =
-        TRY(call.directory_tree.list_directory(call.edit.get_part_id(part_index), after, call.make_context()));
-    for (const auto& [name, inode] : page) {
-      if (name == call.edit.target.name || (S_ISREG(inode.mode) && inode.head.revision.size == 0)) continue;
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "the edit has left {} beside the working copy of {}, which it cannot publish: remove it, or edit "
-          "their directory",
-          quote_name(name), quote_name(call.edit.target.name));
+Result<TreeState> list_part_entries(const EditCall& call) {
+  std::vector<std::vector<metadata::TreeEntry>> entries_by_part(call.edit.part_count);
+  TRY(call.mount.pool.run_parallel(entries_by_part.size(), kEditConcurrency, [&](size_t index) -> Status {
+    const InodeId id = call.edit.get_part_id(index);
+    std::vector<metadata::TreeEntry>& entries = entries_by_part[index] = {{.inode = {.id = id, .mode = S_IFDIR}}};
+    for (std::string after;; after = entries.back().name) {
+      const auto page = TRY(call.directory_tree.list_directory(id, after, call.make_context()));
+      for (const auto& [name, inode] : page) {
+        entries.push_back({.name = name, .inode = inode});
+        if (name == call.edit.target.name || (S_ISREG(inode.mode) && inode.head.revision.size == 0)) continue;
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "the edit has left {} beside the working copy of {}, which it cannot publish: remove it, or edit "
+            "their directory",
+            quote_name(name), quote_name(call.edit.target.name));
+      }
+      if (page.size() < metadata::kDirectoryPageSize) return {};
     }
-    if (page.size() < metadata::kDirectoryPageSize) return {};
-    after = page.back().name;
+  }));
+  return TreeState{entries_by_part | std::views::join | std::ranges::to<std::vector>()};
+}
+
+// Makes each later change of a working copy fail, because the publication would lack it.
+Status seal_parts(const EditCall& call, std::span<const Part> parts) {
+  metadata::Edit edit = call.edit;
+  edit.result_id = 0;
+  const TreeState entries = TRY(list_part_entries(call));
+  const bool is_marked = TRY(metadata::put_replacement_marks(call.etcd, edit, entries, call.contexts));
+  if (!is_marked) TRY(metadata::check_edit_is_live(call.etcd, edit, call.make_context()));
+  auto copies = entries.entries | std::views::filter([&](const auto& entry) { return entry.name == edit.target.name; });
+  const auto get_id = [](const metadata::TreeEntry& entry) { return entry.inode.id; };
+  if (!is_marked || !std::ranges::equal(copies, parts, {}, get_id, &Part::inode_id) ||
+      !have_same_inodes(entries, TRY(list_part_entries(call)))) {
+    return make_error(ErrorCode::kConflict, "a process is still changing the working copy of {}",
+                      quote_name(edit.target.name));
   }
+  if (parts.front().is_directory) TRY(mark_tree(call, edit, TRY(read_tree(call, parts.front().inode_id))));
+  return {};
+}
+
+// The edit would drop such a commit with no error.
+Status wait_for_target_commits(const EditCall& call) {
+  if (call.edit.replaces_head || call.edit.base.inode_id == 0) return {};
+  const PendingCommits commits(call);
+  std::set<InodeId> ids{call.edit.base.inode_id};
+  if (!call.edit.tree_hash.empty()) {
+    const auto files = TRY(metadata::list_subtree_files(call.etcd, call.edit.base.inode_id,
+                                                        2 * metadata::kMaxTreeEntryCount, call.make_context()));
+    ids.insert(files.ids.begin(), files.ids.end());
+  }
+  TRY(commits.wait_for_local_commits(ids));
+  TRY(commits.wait_for_remote_commits(ids));
+  return {};
 }
 
 // Returns the working copy of each part, or the clones, once their heads have all their writes.
@@ -86,9 +148,9 @@ Result<std::vector<Part>> settle_parts(const EditCall& call) {
   for (const Part& part : parts) files.push_back({part.inode_id, part.index});
   // Each of several parts has been synced by its own host.
   if (edit.part_count == 1) files = TRY(list_part_files(call, 0));
+  if (edit.part_count == 0) TRY(check_clones(call, parts));
   TRY(settle_writes(call, files));
-  TRY(call.mount.pool.run_parallel(edit.part_count, kEditConcurrency,
-                                   [&](size_t index) { return check_no_other_output(call, index); }));
+  if (edit.part_count > 0) TRY(seal_parts(call, parts));
   return parts;
 }
 
@@ -116,23 +178,6 @@ Result<InodeId> create_result(const EditCall& call, std::span<const Part> parts,
   return id;
 }
 
-Result<TreeState> read_tree(const EditCall& call, InodeId id) {
-  return metadata::read_tree_state(call.etcd, id, call.make_context());
-}
-
-// Marks every inode that `tree` has by now, and returns its state after that.
-Result<TreeState> mark_tree(const EditCall& call, TreeState tree) {
-  const auto get_id = [](const metadata::TreeEntry& entry) { return entry.inode.id; };
-  for (const CallContext context = call.make_context();;) {
-    const bool is_marked = TRY(metadata::put_replacement_marks(call.etcd, call.edit, tree, call.contexts));
-    if (!is_marked) TRY(metadata::check_edit_is_live(call.etcd, call.edit, context));
-    TreeState later_tree = TRY(read_tree(call, tree.entries.front().inode.id));
-    if (is_marked && std::ranges::equal(tree.entries, later_tree.entries, {}, get_id, get_id)) return later_tree;
-    TRY(metadata::check_context(context, "marking a tree that keeps changing"));
-    tree = std::move(later_tree);
-  }
-}
-
 // Must follow the reads of each attempt of the exchange, so that any later change of the tree fails that attempt.
 Status prepare_exchange(const EditCall& call, InodeId target_id) {
   const auto check_unchanged = [&](const TreeState& tree) -> Status {
@@ -146,7 +191,7 @@ Status prepare_exchange(const EditCall& call, InodeId target_id) {
   TRY(check_protected_entries(call, tree, result));
   TRY(metadata::record_directory_successors(call.etcd, tree, result, call.make_context()));
   // Writers must not starve an edit that replaces their changes, so that one marks the tree after the exchange.
-  return call.edit.replaces_head ? Status() : check_unchanged(TRY(mark_tree(call, std::move(tree))));
+  return call.edit.replaces_head ? Status() : check_unchanged(TRY(mark_tree(call, call.edit, std::move(tree))));
 }
 
 // With `is_first_call`, no other call can have sent the rename.
@@ -173,16 +218,28 @@ Result<PathConditions> rename_result(const EditCall& call, const std::optional<I
       call.directory_tree.rename(metadata::make_result_name(edit.id, edit.result_id), edit.target,
                                  target ? metadata::RenameMode::kExchange : metadata::RenameMode::kNoReplace, context,
                                  nullptr, {.make_fence = make_fence});
+  if (result) supersede_replaced_reader(call, edit.result_id);
   call.mount.inodes.get_names().record_name_change(edit.target);
   if (!has_error_code(result, ErrorCode::kStale) && !has_error_code(result, ErrorCode::kExists) &&
       !has_error_code(result, ErrorCode::kNotFound)) {
     TRY(result);
     return path.value_or(PathConditions());
   }
-  if (!is_first_call && TRY(is_published(call))) return PathConditions();
+  const Result<bool> was_published = is_published(call);
+  if (is_first_call ? was_published.value_or(false) : TRY(was_published)) return PathConditions();
   TRY(metadata::check_edit_is_live(call.etcd, edit, context));
   TRY(check_target_path(call));
   return make_changed_error(call);
+}
+
+// With `replaces_head`, the commit follows the name to each file that is renamed over `id` meanwhile.
+Result<PathConditions> commit_to_target(const EditCall& call, std::span<const Part> parts, InodeId id) {
+  for (const CallContext context = call.make_context();;) {
+    Result<PathConditions> path = commit_parts(call, parts, call.edit.target, id);
+    if (!has_error_code(path, ErrorCode::kConflict) || !call.edit.replaces_head || context.is_expired()) return path;
+    const Inode target = TRY(call.find_inode(call.edit.target)).value_or(Inode());
+    if (!S_ISREG(target.mode) || std::exchange(id, target.id) == target.id) return path;
+  }
 }
 
 // Returns the conditions that the publication had.
@@ -195,7 +252,7 @@ Result<PathConditions> publish_parts(EditCall& call, std::span<const Part> parts
     return make_error(ErrorCode::kInvalidArgument, "only one of {} and its working copy is a directory",
                       quote_name(edit.target.name));
   }
-  if (target && S_ISREG(target->mode) && edit.result_id == 0) return commit_parts(call, parts, edit.target, target->id);
+  if (target && S_ISREG(target->mode) && edit.result_id == 0) return commit_to_target(call, parts, target->id);
   if (target && S_ISREG(target->mode)) return make_changed_error(call);
   InodeId created_id = 0;
   if (edit.result_id == 0) {
@@ -211,7 +268,7 @@ Status mark_replaced_tree(const EditCall& call) {
   if (!edit.replaces_head || edit.result_id == 0) return {};
   const auto mark = [&]() -> Status {
     const std::optional<Inode> replaced = TRY(call.find_inode(metadata::make_result_name(edit.id, edit.result_id)));
-    if (replaced) TRY(mark_tree(call, TRY(read_tree(call, replaced->id))));
+    if (replaced) TRY(mark_tree(call, edit, TRY(read_tree(call, replaced->id))));
     return {};
   };
   const Status status = mark();
@@ -225,6 +282,7 @@ Status publish_edit(EditCall& call) {
   if (TRY(is_published(call))) return mark_replaced_tree(call);
   TRY(metadata::check_edit_is_live(call.etcd, call.edit, call.make_context()));
   const std::vector<Part> parts = TRY(settle_parts(call));
+  TRY(wait_for_target_commits(call));
   const PathConditions path = TRY(publish_parts(call, parts));
   TRY(mark_replaced_tree(call));
   if (path.is_complete) return {};

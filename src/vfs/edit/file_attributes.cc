@@ -44,6 +44,20 @@ metadata::AttributeChange compute_permission_change(const metadata::Permissions&
   return change;
 }
 
+// Leaves each attribute of `target` in which `copy` does not differ from `base`.
+Status apply_user_attribute_changes(const metadata::ExtendedAttributes& base, const metadata::ExtendedAttributes& copy,
+                                    metadata::ExtendedAttributes& target) {
+  for (const auto& [name, value] : base | std::views::filter(is_user_attribute)) {
+    if (!copy.contains(name)) target.erase(name);
+  }
+  for (const auto& [name, value] : copy | std::views::filter(is_user_attribute)) {
+    const auto found = base.find(name);
+    if (found == base.end() || found->second != value)
+      TRY(metadata::apply_extended_attribute_change(target, {name, value}));
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string encode_first_attributes(const Inode& copy) {
@@ -56,7 +70,7 @@ Result<bool> apply_attribute_changes(const EditCall& call, std::span<const metad
                                      Inode& target) {
   const Inode original = target;
   if (call.caller.uid != 0) TRY(metadata::apply_attribute_change(target, {.clears_set_id_bits = true}));
-  bool has_replaced_user_attributes = false;
+  std::optional<metadata::ExtendedAttributes> base_attributes;
   for (const Inode& copy : copies | std::views::transform(&metadata::PinnedInode::inode)) {
     if (!metadata::is_working_copy(copy)) continue;
     const FirstAttributes first = TRY(decode_first_attributes(copy));
@@ -69,11 +83,12 @@ Result<bool> apply_attribute_changes(const EditCall& call, std::span<const metad
     }
     TRY(metadata::apply_attribute_change(target, change));
     if (hash_user_attributes(copy) == first.user_attribute_hash) continue;
-    if (!std::exchange(has_replaced_user_attributes, true))
-      std::erase_if(target.extended_attributes, is_user_attribute);
-    for (const auto& [name, value] : copy.extended_attributes | std::views::filter(is_user_attribute)) {
-      TRY(metadata::apply_extended_attribute_change(target.extended_attributes, {name, value}));
+    if (!base_attributes) {
+      // A target that was created during the edit has no base.
+      const Result<Inode> base = call.directory_tree.get_inode(call.edit.get_base_copy_id(), call.make_context());
+      base_attributes = (has_error_code(base, ErrorCode::kNotFound) ? original : TRY(base)).extended_attributes;
     }
+    TRY(apply_user_attribute_changes(*base_attributes, copy.extended_attributes, target.extended_attributes));
   }
   return target.get_permissions() != original.get_permissions() ||
          target.extended_attributes != original.extended_attributes;

@@ -23,9 +23,9 @@ net::Backoff make_backoff() { return {Duration(1), Duration(100)}; }
 // The key of a crashed host stays until the next commit, and its pin until it is fenced.
 Result<std::optional<metadata::UnsyncedWrite>> find_running_commit(const EditCall& call, const std::set<InodeId>& ids) {
   const CallContext context = call.make_context();
-  for (const auto& write : TRY(ids.size() > kMaxListedFileCount
-                                   ? metadata::list_all_unsynced_writes(call.etcd, context)
-                                   : metadata::list_unsynced_writes(call.etcd, ids, context))) {
+  for (const auto& write :
+       TRY(ids.size() > kMaxListedFileCount ? metadata::list_all_unsynced_writes(call.etcd, context)
+                                            : metadata::list_unsynced_writes(call.etcd, ids, context))) {
     if (write.cause != metadata::UnsyncedCause::kBackgroundCommit || !ids.contains(write.inode_id)) continue;
     const Result<Inode> inode = call.directory_tree.get_inode(write.inode_id, context);
     if (has_error_code(inode, ErrorCode::kNotFound) || TRY(inode).head.sequence != write.base_sequence) continue;
@@ -80,7 +80,8 @@ Result<bool> PendingCommits::wait_for_remote_commits(const std::set<InodeId>& id
     const auto write = TRY(find_running_commit(call_, ids));
     if (!write) return has_waited;
     if (backoff.wait(context)) continue;
-    return make_error(ErrorCode::kConflict, "host {} is committing inode {} in the background, or has crashed meanwhile",
+    return make_error(ErrorCode::kConflict,
+                      "host {} is committing inode {} in the background, or has crashed meanwhile",
                       metadata::quote_name(write->host_name), write->inode_id);
   }
 }

@@ -1,10 +1,13 @@
 #include "vfs/edit/working_copies.h"
 
+#include <ranges>
+
 #include "maintenance/backup/snapshot_manager.h"
 #include "metadata/history/history.h"
 #include "metadata/history/unsynced_writes.h"
 #include "vfs/control/snapshot_view.h"
 #include "vfs/edit/file_attributes.h"
+#include "vfs/edit/pending_commits.h"
 #include "vfs/flush/first_save.h"
 
 namespace sparsefs::vfs {
@@ -35,11 +38,28 @@ void add_working_attributes(Inode& inode, InodeId reference_id) {
   inode.own_policy = make_working_policy(inode.policy);
 }
 
-void give_to_caller(Inode& inode, const Caller& caller) {
-  if (caller.uid == 0 || inode.uid == caller.uid) return;
-  inode.uid = caller.uid;
-  inode.gid = caller.gid;
-  if (!S_ISDIR(inode.mode)) inode.mode &= ~(S_ISUID | S_ISGID);
+// As `cp -p`, this keeps the group if the caller is a member. `parent` is the directory of the target.
+void give_to_caller(const EditCall& call, std::span<TreeEntry> entries, const Inode& parent) {
+  const Caller& caller = call.caller;
+  if (caller.uid == 0) return;
+  const std::vector<uint32_t> group_ids = call.services.processes.list_groups(caller.thread_id);
+  for (Inode& inode : entries | std::views::transform(&TreeEntry::inode)) {
+    if (std::exchange(inode.uid, caller.uid) == caller.uid) continue;
+    if (!S_ISDIR(inode.mode)) inode.mode &= ~(S_ISUID | S_ISGID);
+    const uint32_t new_gid = (parent.mode & S_ISGID) != 0 ? parent.gid : caller.gid;
+    if (inode.gid == new_gid || inode.gid == caller.gid || std::ranges::contains(group_ids, inode.gid)) continue;
+    inode.gid = new_gid;
+    // The members of the new group had the permissions of others.
+    inode.mode &= ~S_IRWXG | (inode.mode & S_IRWXO) << 3;
+  }
+}
+
+// An edit publishes the attributes that differ from the first ones, so those must be the target's.
+void copy_target_attributes(const Inode& target, Inode& copy) {
+  copy.mode = target.mode;
+  copy.uid = target.uid;
+  copy.gid = target.gid;
+  copy.extended_attributes = target.extended_attributes;
 }
 
 // The head of such a file may be no version of it.
@@ -61,8 +81,15 @@ Status check_no_unpublished_save(const EditCall& call, const TreeState& tree) {
   return {};
 }
 
-Result<TreeState> read_live_tree(const EditCall& call, InodeId id) {
+Result<TreeState> read_live_tree(const EditCall& call, InodeId id, bool waits_for_other_hosts) {
+  const PendingCommits commits(call);
   TreeState tree = TRY(metadata::read_tree_state(call.etcd, id, call.make_context()));
+  std::set<InodeId> file_ids;
+  for (const TreeEntry& entry : tree.entries) {
+    if (S_ISREG(entry.inode.mode)) file_ids.insert(entry.inode.id);
+  }
+  bool is_outdated = TRY(commits.wait_for_local_commits(file_ids));
+  if (waits_for_other_hosts) is_outdated |= TRY(commits.wait_for_remote_commits(file_ids));
   // The publication of a first save follows the reply to its close.
   std::set<InodeId> ids;
   for (const TreeEntry& entry : tree.entries) {
@@ -71,11 +98,25 @@ Result<TreeState> read_live_tree(const EditCall& call, InodeId id) {
   if (!ids.empty()) {
     TRY(wait_for_publications([&] { return metadata::list_unsynced_writes(call.etcd, ids, call.make_context()); },
                               call.make_context()));
-    tree = TRY(metadata::read_tree_state(call.etcd, id, call.make_context()));
   }
+  if (is_outdated || !ids.empty()) tree = TRY(metadata::read_tree_state(call.etcd, id, call.make_context()));
   TRY(call.check_source(tree));
   TRY(check_no_unpublished_save(call, tree));
   return tree;
+}
+
+// Another host may replace the target between its lookup and its read.
+Result<std::optional<TreeState>> read_target(const EditCall& call) {
+  for (const CallContext context = call.make_context();;) {
+    const std::optional<Inode> target = TRY(call.find_inode(call.edit.target));
+    TRY(call.check_target(target));
+    if (!target) return std::nullopt;
+    Result<TreeState> tree = read_live_tree(call, target->id, /*waits_for_other_hosts=*/!call.edit.replaces_head);
+    if (!has_error_code(tree, ErrorCode::kNotFound) || context.is_expired() ||
+        TRY(call.find_inode(call.edit.target)).value_or(Inode()).id == target->id) {
+      return TRY(std::move(tree));
+    }
+  }
 }
 
 // The kernel has checked the permissions of the revision at the open.
@@ -112,7 +153,7 @@ Result<TreeState> read_snapshot_tree(const EditCall& call, const Inode& top, Sna
 
 Result<TreeState> read_handle_tree(const EditCall& call, KernelInodeKind kind, const Inode& inode,
                                    SnapshotView& snapshots) {
-  if (kind == KernelInodeKind::kInode) return read_live_tree(call, inode.id);
+  if (kind == KernelInodeKind::kInode) return read_live_tree(call, inode.id, /*waits_for_other_hosts=*/false);
   if (kind == KernelInodeKind::kRevisionFile) return read_revision(call, inode);
   if (kind == KernelInodeKind::kSnapshotEntry) return read_snapshot_tree(call, inode, snapshots);
   return make_error(ErrorCode::kInvalidArgument, "a directory of .sparsefs cannot be cloned");
@@ -139,40 +180,43 @@ Result<std::optional<TreeState>> start_edit(EditCall& call, uint64_t part_count)
     return make_error(ErrorCode::kInvalidArgument, "part_count is {}, and the limit is {}", part_count,
                       metadata::kMaxPartCount);
   }
-  const std::optional<Inode> target = TRY(call.find_inode(edit.target));
-  TRY(call.check_target(target));
-  std::optional<TreeState> tree;
-  if (target) {
-    tree = TRY(read_live_tree(call, target->id));
-    edit.base = {target->id, tree->entries.front().inode.head.sequence};
-    if (S_ISDIR(target->mode)) edit.tree_hash = tree->compute_hash();
+  const std::optional<TreeState> tree = TRY(read_target(call));
+  if (tree) {
+    const Inode& target = tree->entries.front().inode;
+    edit.base = {target.id, target.head.sequence};
+    if (S_ISDIR(target.mode)) edit.tree_hash = tree->compute_hash();
   }
   edit.part_count = edit.tree_hash.empty() ? part_count : std::min<uint64_t>(part_count, 1);
   edit = TRY(metadata::start_edit(call.etcd, edit, call.make_context()));
   return tree;
 }
 
-Status create_working_copies(const EditCall& call, const std::optional<TreeState>& tree) {
+Status create_working_copies(const EditCall& call, const std::optional<TreeState>& tree,
+                             const std::optional<TreeState>& target) {
   const metadata::Edit& edit = call.edit;
   const Inode parent = TRY(call.directory_tree.get_inode(edit.target.parent, call.make_context()));
   TreeState part = tree.value_or(TreeState());
-  if (tree && S_ISREG(part.entries.front().inode.mode)) give_to_caller(part.entries.front().inode, call.caller);
+  std::vector<CloneRequest> requests;
+  if (tree && target && S_ISREG(tree->entries.front().inode.mode) && S_ISREG(target->entries.front().inode.mode)) {
+    copy_target_attributes(target->entries.front().inode, part.entries.front().inode);
+    give_to_caller(call, part.entries, parent);
+    Inode& base =
+        requests.emplace_back(*target, EntryName{edit.id, "base"}, metadata::Policy(), edit.get_base_copy_id())
+            .tree.entries.front()
+            .inode;
+    add_working_attributes(base, edit.id);
+    base.mode = S_IFREG;
+    base.uid = 0;
+  }
   for (TreeEntry& entry : part.entries) {
     const InodeId parent_id = &entry == &part.entries.front() ? edit.id : part.entries[entry.parent_index].inode.id;
     add_working_attributes(entry.inode, S_ISDIR(entry.inode.mode) ? entry.inode.id : parent_id);
     ++entry.parent_index;
   }
-  std::vector<CloneRequest> requests;
   if (tree) {
     TreeEntry& top = part.entries.front();
     top.parent_index = 0;
     top.name = edit.target.name;
-    if (S_ISREG(top.inode.mode) && top.inode.id == edit.base.inode_id &&
-        top.inode.head.sequence == edit.base.sequence) {
-      requests.push_back({{{top}}, {edit.id, "base"}, {}, edit.get_base_copy_id()});
-      requests.back().tree.entries.front().inode.mode = S_IFREG;
-      requests.back().tree.entries.front().inode.uid = 0;
-    }
   }
   Inode directory = make_part_directory(call, parent);
   // The directory of the edit has the base of a file.
@@ -193,8 +237,9 @@ Result<TreeState> read_source(const EditCall& call, KernelInodeKind kind, const 
     return metadata::resolve_edit_name(directory, metadata::kPreviousName, call.caller.uid);
   });
   const bool is_previous_state = previous_name && TRY(call.find_inode(*previous_name)).value_or(Inode()).id == inode.id;
-  for (TreeEntry& entry : tree.entries) {
-    if (!is_previous_state) give_to_caller(entry.inode, call.caller);
+  if (!is_previous_state) {
+    give_to_caller(call, tree.entries,
+                   TRY(call.directory_tree.get_inode(call.edit.target.parent, call.make_context())));
   }
   if (Inode& top = tree.entries.front().inode; S_ISREG(top.mode)) {
     top.extended_attributes[metadata::kOriginAttribute] = metadata::encode_origin({top.id, top.head.sequence});

@@ -10,7 +10,9 @@ class SnapshotView;
 Result<std::optional<metadata::TreeState>> start_edit(EditCall& call, uint64_t part_count);
 
 // Creates the parts of a started edit. Each has a clone of `tree`, if there is one, under the name of the target.
-Status create_working_copies(const EditCall& call, const std::optional<metadata::TreeState>& tree);
+// `target` is the result of start_edit().
+Status create_working_copies(const EditCall& call, const std::optional<metadata::TreeState>& tree,
+                             const std::optional<metadata::TreeState>& target);
 
 // Returns what a handle of `kind` and `inode` shows: the committed state of a file or directory, a revision, or a part
 // of a snapshot. The attributes are those for a copy by the caller.

@@ -45,6 +45,16 @@ Status flush_local_files(const EditCall& call, const std::set<InodeId>& ids) {
   std::erase_if(nodes, [&](const KernelInodePointer& node) {
     return node->is_virtual() || !ids.contains(call.mount.inodes.get_inode(*node).id);
   });
+  // Read permission must not commit the unfinished changes of another user.
+  const auto is_read_only = [&](const KernelInodePointer& node) {
+    const Inode inode = call.mount.inodes.get_inode(*node);
+    return inode.uid != call.caller.uid && !call.checker.has_access(inode.get_permissions(), S_IWOTH);
+  };
+  for (const KernelInodePointer& node : nodes | std::views::filter(is_read_only)) {
+    if (call.may_have_changes(*node))
+      return make_loss_error(call.mount.inodes.get_inode(*node).id, call.services.host_name);
+  }
+  std::erase_if(nodes, is_read_only);
   // A flush can report a discard, which removes its entry.
   const auto check_discards = [&]() -> Status {
     for (const InodeId id : ids) {

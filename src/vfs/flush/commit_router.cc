@@ -1,5 +1,6 @@
 #include "vfs/flush/commit_router.h"
 
+#include "metadata/edit/edit_names.h"
 #include "metadata/history/unsynced_writes.h"
 #include "vfs/flush/death_rules.h"
 #include "vfs/flush/policy_rules.h"
@@ -51,6 +52,10 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
         .has_unflushed_truncation = open.unflushed_truncation_count > 0,
         .has_appending_handle = node->get_handles().has_handle(&FileHandle::is_appending)};
     request.conflict = choose_conflict_action(facts);
+    // In an edit, not even a truncation may drop the commit of another host.
+    if (request.conflict == metadata::ConflictPolicy::kReplace && metadata::find_reference_directory(state.inode)) {
+      request.conflict = metadata::ConflictPolicy::kRefuse;
+    }
     request.is_rewrite = is_rewrite(facts);
     request.replaces_only_rewrite = is_later_concurrent_save(facts);
     // A refusal would revoke the mappings of the other readers, and no host depends on another's table.
