@@ -19,10 +19,10 @@ constexpr const char* kLostCloneWriteAttribute = "system.sparsefs.lost_clone_wri
 std::string format_head_prefix(const Inode& inode) { return encode_origin({inode.id, inode.head.sequence}); }
 
 // Returns whether it has changed `inode`.
-bool add_record(Inode& inode, const std::string& host_name, const std::map<InodeId, etcd::Sequence>& base_sequences) {
+bool add_record(Inode& inode, const std::string& host_name, const std::map<InodeId, etcd::Sequence>& pin_sequences) {
   if (find_reference_directory(inode)) return inode.extended_attributes.emplace(kLostWriteAttribute, host_name).second;
-  const auto base = base_sequences.find(inode.id);
-  if (!find_origin(inode) || (base != base_sequences.end() && base->second != inode.head.sequence)) return false;
+  const auto pin = pin_sequences.find(inode.id);
+  if (!find_origin(inode) || (pin != pin_sequences.end() && pin->second < inode.head.sequence)) return false;
   std::string& value = inode.extended_attributes[kLostCloneWriteAttribute];
   if (value.starts_with(format_head_prefix(inode))) return false;
   value = format_head_prefix(inode) + host_name;
@@ -31,7 +31,7 @@ bool add_record(Inode& inode, const std::string& host_name, const std::map<Inode
 
 // Returns false if the attributes of a file have changed meanwhile.
 Result<bool> try_record_batch(etcd::KeyValueStore& etcd, std::span<const InodeId> ids, const std::string& host_name,
-                              const std::map<InodeId, etcd::Sequence>& base_sequences, const CallContext& context) {
+                              const std::map<InodeId, etcd::Sequence>& pin_sequences, const CallContext& context) {
   etcd::Transaction read;
   for (const InodeId id : ids) read.add_get(make_inode_get(id));
   const auto result = TRY(etcd.execute(read, context));
@@ -39,7 +39,7 @@ Result<bool> try_record_batch(etcd::KeyValueStore& etcd, std::span<const InodeId
   for (const auto& [id, inode_keys] : std::views::zip(ids, result.results)) {
     // A damaged inode fails its edit by itself, and must not keep its host from being fenced.
     Result<StoredInode> stored = decode_inode(id, inode_keys, 0);
-    if (!stored || !S_ISREG(stored->inode.mode) || !add_record(stored->inode, host_name, base_sequences)) continue;
+    if (!stored || !S_ISREG(stored->inode.mode) || !add_record(stored->inode, host_name, pin_sequences)) continue;
     update.conditions.push_back(etcd::require_mod_revision(keys::format_attributes(id), stored->attributes_revision));
     update.on_success.emplace_back(make_attributes_put(stored->inode));
   }
@@ -49,9 +49,9 @@ Result<bool> try_record_batch(etcd::KeyValueStore& etcd, std::span<const InodeId
 }  // namespace
 
 Status record_lost_writes(etcd::KeyValueStore& etcd, std::span<const InodeId> ids, const std::string& host_name,
-                          const CallContext& context, const std::map<InodeId, etcd::Sequence>& base_sequences) {
+                          const CallContext& context, const std::map<InodeId, etcd::Sequence>& pin_sequences) {
   for (const auto batch : ids | std::views::chunk(kInodesPerTransaction)) {
-    while (!TRY(try_record_batch(etcd, batch, host_name, base_sequences, context))) {
+    while (!TRY(try_record_batch(etcd, batch, host_name, pin_sequences, context))) {
       TRY(check_context(context, "recording the lost writes of an edit"));
     }
   }

@@ -10,9 +10,9 @@
 namespace sparsefs::metadata {
 
 // Stores it in each of the inodes `ids` that is such a file. Must precede the deletion of the host's pins on them.
-// A clone gets one that fails its merge until its next commit, unless its head is not the one in `base_sequences`.
+// A clone gets one that fails its merge until its next commit, unless it has had one since its `pin_sequences`.
 Status record_lost_writes(etcd::KeyValueStore& etcd, std::span<const InodeId> ids, const std::string& host_name,
-                          const CallContext& context, const std::map<InodeId, etcd::Sequence>& base_sequences = {});
+                          const CallContext& context, const std::map<InodeId, etcd::Sequence>& pin_sequences = {});
 // Fails with kIo if `inode` has it.
 Status check_no_lost_write(const Inode& inode);
 // The same for a clone. `description` names it in the error.

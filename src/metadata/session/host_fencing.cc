@@ -24,16 +24,16 @@ Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, cons
 
 Result<bool> fence_host(etcd::KeyValueStore& etcd, const HostRegistration& host, const CallContext& context) {
   if (host.role == Role::kMount && etcd.get_format_version() >= kMinEditFormatVersion) {
-    std::map<InodeId, etcd::Sequence> base_sequences;
+    std::map<InodeId, etcd::Sequence> pin_sequences;
     const auto add_pin = [&](const etcd::KeyValue& key) -> Status {
       if (!key.key.ends_with("/base")) return {};
-      const auto pin = TRY(decode_base_pin(key));
-      base_sequences[pin.inode_id] = std::max(base_sequences[pin.inode_id], pin.head.value_or(Head()).sequence);
+      etcd::Sequence& sequence = pin_sequences[TRY(decode_base_pin(key)).inode_id];
+      sequence = std::max(sequence, key.mod_revision);
       return {};
     };
     TRY(etcd.scan(keys::format_session_pins(host.session_id), 0, add_pin, context));
-    const auto ids = base_sequences | std::views::keys | std::ranges::to<std::vector>();
-    TRY(record_lost_writes(etcd, ids, host.name, context, base_sequences));
+    const auto ids = pin_sequences | std::views::keys | std::ranges::to<std::vector>();
+    TRY(record_lost_writes(etcd, ids, host.name, context, pin_sequences));
   }
   return delete_registration(etcd, host.session_id,
                              {etcd::require_mod_revision(keys::format_host(host.session_id), host.heartbeat)}, context);

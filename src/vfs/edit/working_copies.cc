@@ -114,7 +114,7 @@ Result<std::optional<TreeState>> read_target(const EditCall& call) {
     Result<TreeState> tree = read_live_tree(call, target->id, /*waits_for_other_hosts=*/!call.edit.replaces_head);
     if (!has_error_code(tree, ErrorCode::kNotFound) || context.is_expired() ||
         TRY(call.find_inode(call.edit.target)).value_or(Inode()).id == target->id) {
-      return TRY(std::move(tree));
+      return tree;
     }
   }
 }

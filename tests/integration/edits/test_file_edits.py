@@ -159,7 +159,8 @@ def test_writer_that_outlives_the_edit_cannot_change_the_file(testbed):
         writer = testbed.open_file(copy, expected=base)
         writer.write(0, b"unclosed")
     writer.write(0, b"too late")
-    writer.close()
+    with expect_errno(errno.ESTALE):
+        writer.close()
     testbed.assert_history(base, patch_bytes(base, (0, b"unclosed")))
 
 
