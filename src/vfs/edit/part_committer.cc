@@ -91,7 +91,7 @@ class PartCommitter {
         .author = call_.author,
         .guarded_name = name_};
     TRY(merge_parts(origin, is_base, request));
-    const PathConditions path = is_target ? TRY(check_target_path(call_)) : PathConditions();
+    PathConditions path = is_target ? TRY(check_target_path(call_)) : PathConditions();
     if (is_target) {
       etcd::Transaction extension{path.conditions};
       extension.conditions.push_back(locks.make_condition());

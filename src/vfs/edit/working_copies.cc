@@ -180,7 +180,7 @@ Result<std::optional<TreeState>> start_edit(EditCall& call, uint64_t part_count)
     return make_error(ErrorCode::kInvalidArgument, "part_count is {}, and the limit is {}", part_count,
                       metadata::kMaxPartCount);
   }
-  const std::optional<TreeState> tree = TRY(read_target(call));
+  std::optional<TreeState> tree = TRY(read_target(call));
   if (tree) {
     const Inode& target = tree->entries.front().inode;
     edit.base = {target.id, target.head.sequence};

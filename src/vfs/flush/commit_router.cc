@@ -50,12 +50,9 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
         .was_emptied = open.file && open.file->get_state().was_emptied,
         .is_truncating_creation = open.is_truncating_creation,
         .has_unflushed_truncation = open.unflushed_truncation_count > 0,
-        .has_appending_handle = node->get_handles().has_handle(&FileHandle::is_appending)};
+        .has_appending_handle = node->get_handles().has_handle(&FileHandle::is_appending),
+        .is_in_edit = metadata::find_reference_directory(state.inode).has_value()};
     request.conflict = choose_conflict_action(facts);
-    // In an edit, not even a truncation may drop the commit of another host.
-    if (request.conflict == metadata::ConflictPolicy::kReplace && metadata::find_reference_directory(state.inode)) {
-      request.conflict = metadata::ConflictPolicy::kRefuse;
-    }
     request.is_rewrite = is_rewrite(facts);
     request.replaces_only_rewrite = is_later_concurrent_save(facts);
     // A refusal would revoke the mappings of the other readers, and no host depends on another's table.

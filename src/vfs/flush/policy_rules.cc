@@ -20,7 +20,7 @@ metadata::ConflictPolicy choose_conflict_action(const ConflictFacts& facts) {
   if (facts.may_have_concurrent_writer && !facts.was_emptied) return kRefuse;
   if (facts.policy.conflict == kAppend && !facts.was_emptied && !facts.is_truncating_creation && !is_rewrite(facts))
     return kRefuse;
-  return facts.policy.conflict == kRefuse ? kRefuse : kReplace;
+  return facts.policy.conflict == kRefuse || facts.is_in_edit ? kRefuse : kReplace;
 }
 
 bool is_rewrite(const ConflictFacts& facts) {

@@ -27,6 +27,7 @@ struct ConflictFacts {
   bool is_truncating_creation = false;      // See InodeState::Open.
   bool has_unflushed_truncation = false;    // The same.
   bool has_appending_handle = false;
+  bool is_in_edit = false;  // Not even a truncation may then drop the commit of another host.
 };
 
 // What a commit does if its base is no longer the head.
