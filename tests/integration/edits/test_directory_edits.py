@@ -158,9 +158,10 @@ def test_writer_that_outlives_the_edit_cannot_change_the_directory(testbed, tree
         writer = testbed.open_file(copy / "a", expected=FILES["a"])
         writer.write(0, b"new")
     writer.write(0, b"bad")
-    with expect_errno(errno.ESTALE):
+    with pytest.raises(OSError, match="Stale"):
         writer.close()
-    write_at(copy / "b", 0, b"bad")
+    with pytest.raises(OSError, match="Stale"):
+        write_at(copy / "b", 0, b"bad")
     assert read_tree(testbed.cold / "tree") == {**FILES, "a": b"new a"}
 
 
