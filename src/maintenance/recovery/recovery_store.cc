@@ -66,6 +66,19 @@ Result<NodeOffers> wait_for_placement_map(etcd::KeyValueStore& etcd, const CallC
   }
 }
 
+// A node's copy of the map can lack the nodes that joined last, so a majority by that copy may be none, and a later
+// offer may be newer. The restore deletes the offers before it writes the map, so the source keeps the newest one.
+store::PlacementSource make_recovery_source(etcd::KeyValueStore& etcd, PlacementMap initial_map) {
+  return [&etcd, newest_map = std::move(initial_map)](const CallContext& context) mutable -> Result<PlacementMap> {
+    const PlacementMap offered_map = TRY(read_offers(etcd, context)).newest_map.value_or(PlacementMap());
+    const PlacementMap stored_map = TRY(store::read_placement_map(etcd, context));
+    for (const PlacementMap* map : {&offered_map, &stored_map}) {
+      if (map->version() > newest_map.version() && map->is_successor_of(newest_map)) newest_map = *map;
+    }
+    return newest_map;
+  };
+}
+
 Result<RecoveryStore> open_nodes(const store::StoreOptions& options, net::HttpClient& http, etcd::KeyValueStore& etcd,
                                  const CallContext& context) {
   const NodeOffers offers = TRY(wait_for_placement_map(etcd, context));
@@ -73,15 +86,14 @@ Result<RecoveryStore> open_nodes(const store::StoreOptions& options, net::HttpCl
   etcd::Transaction read;
   const auto copies = read.add_get(etcd::make_prefix_get(std::string(keys::kBackupCopies)));
   const bool has_node_keys = TRY(etcd.execute(read, context)).get_count(copies) > 0;
-  auto store = std::make_unique<store::ClusterStore>(http, etcd, map, options.get_scheme());
+  const store::PlacementSource source = make_recovery_source(etcd, map);
+  auto store = std::make_unique<store::ClusterStore>(http, etcd, map, options.get_scheme(), source);
   store->use_reserve();
-  return RecoveryStore{
-      std::move(store),
-      store::open_node_anchor(
-          http, map, [map](const CallContext&) { return PlacementMap(map); }, options.parity_fragments),
-      {keys::kStorePlacement, map.serialize()},
-      offers.has_log,
-      offers.count > 0 || has_node_keys};
+  return RecoveryStore{std::move(store),
+                       store::open_node_anchor(http, map, source, options.parity_fragments),
+                       {keys::kStorePlacement, map.serialize()},
+                       offers.has_log,
+                       offers.count > 0 || has_node_keys};
 }
 
 Result<RecoveryStore> open_bucket(const store::StoreOptions& options, net::HttpClient& http, etcd::KeyValueStore& etcd,

@@ -91,10 +91,6 @@ std::unique_ptr<Anchor> open_node_anchor(net::HttpClient& http, PlacementMap map
   return std::make_unique<NodeAnchor>(http, std::move(map), std::move(source), parity_count);
 }
 
-PlacementSource make_placement_source(etcd::KeyValueStore& etcd) {
-  return [&etcd](const CallContext& context) { return read_placement_map(etcd, context); };
-}
-
 void run_anchor_maintenance(const std::stop_token& stop_token, net::HttpClient& http, etcd::KeyValueStore& etcd,
                             size_t parity_count, Duration dead_node_timeout) {
   PaxosClient client(http, PlacementMap(), make_placement_source(etcd));

@@ -8,7 +8,6 @@ namespace sparsefs::store {
 // Returns the anchor on the store nodes. Sends nothing. `parity_count` sizes an anchor that it creates or checks.
 std::unique_ptr<Anchor> open_node_anchor(net::HttpClient& http, PlacementMap map, PlacementSource source,
                                          size_t parity_count);
-PlacementSource make_placement_source(etcd::KeyValueStore& etcd);
 
 // Keeps the anchor's members in line with the cluster until a stop is requested. Several processes may run it at once.
 void run_anchor_maintenance(const std::stop_token& stop_token, net::HttpClient& http, etcd::KeyValueStore& etcd,

@@ -4,13 +4,11 @@
 
 #include "store/anchor/acceptor_client.h"
 #include "store/anchor/proposer.h"
+#include "store/cluster/membership.h"
 
 namespace sparsefs::store {
 
 inline constexpr const char* kReplacedDisk = "it has another disk";
-
-// Supplies the names and addresses of the store nodes. An outdated map is enough while one of its nodes answers.
-using PlacementSource = std::function<Result<PlacementMap>(const CallContext&)>;
 
 // Finds the anchor on the store nodes, and runs a Proposer over the network. Not thread-safe.
 class PaxosClient {
@@ -18,6 +16,7 @@ class PaxosClient {
   using Target = AcceptorClient::Target;
 
   // `source` is asked again only while the nodes of `map` do not suffice, and by refresh_map().
+  // An outdated map is enough while one of its nodes answers.
   PaxosClient(net::HttpClient& http, PlacementMap map, PlacementSource source);
 
   // Fails with kNotFound if every node answers, and none has a vote.

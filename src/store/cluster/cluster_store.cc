@@ -28,10 +28,11 @@ std::unexpected<Error> make_expiry_error(const CallContext& context, std::string
 
 }  // namespace
 
-ClusterStore::ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, PlacementMap map, ErasureScheme scheme)
+ClusterStore::ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, PlacementMap map, ErasureScheme scheme,
+                           PlacementSource source)
     : write_scheme_(scheme),
       scheme_predictor_(scheme),
-      placement_(etcd, std::move(map), kPlacementPollInterval),
+      placement_(etcd, std::move(map), kPlacementPollInterval, std::move(source)),
       client_(http, placement_),
       sweep_dispatcher_(client_, etcd),
       repair_coordinator_(client_, etcd, scheme) {}

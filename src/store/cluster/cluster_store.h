@@ -14,8 +14,9 @@ namespace sparsefs::store {
 // The StoreBackend on a cluster of store nodes.
 class ClusterStore final : public StoreBackend {
  public:
-  // New chunks are written with `scheme`; chunks of any scheme can be read.
-  ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, PlacementMap map, ErasureScheme scheme);
+  // New chunks are written with `scheme`; chunks of any scheme can be read. `source` is that of PlacementCache.
+  ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, PlacementMap map, ErasureScheme scheme,
+               PlacementSource source = {});
 
   // For a client that is idle between bursts of requests. Call it before any other method.
   void keep_connections_open() { connection_warmer_.emplace(client_); }

@@ -33,6 +33,10 @@ Result<PlacementMap> read_placement_map(etcd::KeyValueStore& etcd, const CallCon
   return map;
 }
 
+PlacementSource make_placement_source(etcd::KeyValueStore& etcd) {
+  return [&etcd](const CallContext& context) { return read_placement_map(etcd, context); };
+}
+
 Result<PlacementMap> update_placement_map(etcd::KeyValueStore& etcd, const std::function<Status(PlacementMap&)>& update,
                                           const CallContext& context) {
   PlacementMap map;
@@ -51,8 +55,10 @@ Result<PlacementMap> update_placement_map(etcd::KeyValueStore& etcd, const std::
   return map;
 }
 
-PlacementCache::PlacementCache(etcd::KeyValueStore& etcd, PlacementMap map, Duration poll_interval)
+PlacementCache::PlacementCache(etcd::KeyValueStore& etcd, PlacementMap map, Duration poll_interval,
+                               PlacementSource source)
     : etcd_(etcd),
+      source_(source ? std::move(source) : make_placement_source(etcd)),
       map_(std::make_shared<const PlacementMap>(std::move(map))),
       refresh_thread_([this, poll_interval](std::stop_token token) { run_refresh_loop(poll_interval, token); }) {}
 
@@ -74,7 +80,7 @@ Status PlacementCache::refresh(Duration max_age, const CallContext& context) {
   const TimedMutexLock read_lock(read_mutex_, std::move(ownership));
   if (last_read_start_ >= oldest_start) return last_read_status_;
   last_read_start_ = SteadyClock::now();
-  auto map = read_placement_map(etcd_, context.with_timeout(kRefreshTimeout));
+  auto map = source_(context.with_timeout(kRefreshTimeout));
   MutexLock lock(mutex_);
   // Node indexes stay valid only within one cluster, and only while the list of members grows.
   if (map && map_->version() > 0 &&
