@@ -1,5 +1,8 @@
 #include "store/store_factory.h"
 
+#include <set>
+
+#include "metadata/keys.h"
 #include "store/anchor/node_anchor.h"
 #include "store/anchor/s3_anchor.h"
 #include "store/cluster/cluster_store.h"
@@ -49,6 +52,27 @@ Result<std::unique_ptr<Anchor>> open_anchor(const StoreOptions& options, net::Ht
   if (options.s3) return open_s3_anchor(TRY(open_s3_bucket(*options.s3, context)));
   return open_node_anchor(http, TRY(read_placement_map(etcd, context)), make_placement_source(etcd),
                           options.parity_fragments);
+}
+
+Status check_store_owner(const StoreOptions& options, etcd::KeyValueStore& etcd, const CallContext& context) {
+  if (options.s3) {
+    const auto bucket = TRY(open_s3_bucket(*options.s3, context));
+    return check_s3_binding(*bucket, etcd, TRY(read_s3_binding(etcd, context)).value_or(""), context);
+  }
+  // A node writes this key to its own etcd cluster, and no backup has it.
+  std::set<std::string> names;
+  const auto add_name = [&](const etcd::KeyValue& key) {
+    names.insert(key.key.substr(metadata::keys::kBackupCopies.size()));
+    return Status();
+  };
+  TRY(etcd.scan(std::string(metadata::keys::kBackupCopies), 0, add_name, context));
+  const PlacementMap map = TRY(read_placement_map(etcd, context));
+  for (const NodeIndex index : map.list_serving_nodes()) {
+    if (const std::string& name = map.members()[index].name; !names.contains(name)) {
+      return make_error(ErrorCode::kConflict, "store node {} has not reported to this etcd cluster", name);
+    }
+  }
+  return {};
 }
 
 }  // namespace sparsefs::store

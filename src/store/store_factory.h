@@ -33,4 +33,8 @@ Result<std::unique_ptr<StoreBackend>> open_chunk_store(const StoreOptions& optio
 Result<std::unique_ptr<Anchor>> open_anchor(const StoreOptions& options, net::HttpClient& http,
                                             etcd::KeyValueStore& etcd, const CallContext& context);
 
+// Below format version 5: fails with kConflict unless the store works for `etcd`, and not for the cluster of which
+// `etcd` is a copy.
+Status check_store_owner(const StoreOptions& options, etcd::KeyValueStore& etcd, const CallContext& context);
+
 }  // namespace sparsefs::store

@@ -71,7 +71,9 @@ Status MetadataLog::prepare_store(const CallContext& context) {
   if (has_filesystem && (!TRY(format).needs_anchor || !format->outdated_processes.empty())) return {};
   const CallContext attempt = context.with_timeout(kPreparationTimeout);
   const LogServices& services = TRY(open_writer(attempt))->get_services();
-  Status preparation = services.anchor.prepare_store(attempt);
+  // A copy of the metadata must not create the anchor. An existing anchor decides by itself which etcd may write.
+  Status preparation = has_filesystem ? store::check_store_owner(store_options_, etcd_, attempt) : Status();
+  if (preparation || services.anchor.read(attempt)) preparation = services.anchor.prepare_store(attempt);
   if (preparation && has_filesystem) preparation = check_checkpoint_space(services.store, attempt);
   if (!preparation) {
     spdlog::log(has_failed_preparation_.exchange(true) ? spdlog::level::debug : spdlog::level::warn,

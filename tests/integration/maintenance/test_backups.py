@@ -9,7 +9,14 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness.cluster import wait_until
-from support.backups import has_contents, list_backups, lose_etcd_disks, read_recovery_record, take_backup
+from support.backups import (
+    has_contents,
+    list_backups,
+    lose_etcd_disks,
+    read_recovery_record,
+    take_backup,
+    wait_for_recovery_records,
+)
 from support.cold_files import MIB, publish_file
 from support.etcd_members import remove_filesystem_record
 from support.file_model import get_errno
@@ -49,6 +56,7 @@ def test_store_node_with_an_empty_disk_does_not_obstruct_recovery(start_cluster,
     cluster = start_cluster(meta=1, config=CONFIG)
     contents = publish_file(cluster.mounts[0] / "model", 4 * MIB)
     take_backup(cluster)
+    wait_for_recovery_records(cluster)
     for name in cluster.get_running_pids():
         cluster.kill(name)
     empty_directory = cluster.list_nodes("store")[0]["data_dir"]
@@ -72,7 +80,8 @@ def test_store_node_with_an_empty_disk_does_not_obstruct_recovery(start_cluster,
 def test_mount_that_starts_before_the_store_nodes_creates_no_filesystem(start_cluster, tmp_path):
     cluster = start_cluster(meta=1, mounts=1, maintenance=0, config=CONFIG)
     contents = publish_file(cluster.mounts[0] / "model", MIB)
-    take_backup(cluster)  # It waits until the nodes have recorded the current placement map.
+    take_backup(cluster)
+    wait_for_recovery_records(cluster)
     for name in cluster.get_running_pids():
         cluster.kill(name)
     etcd_directory = cluster.get_node("meta-0")["data_dir"]
@@ -135,6 +144,7 @@ def test_emptied_store_node_no_longer_blocks_the_mounts_of_a_new_filesystem(star
 def test_restore_of_a_file_waits_for_the_list_of_backups(start_cluster, tmp_path):
     cluster = start_cluster(meta=1, maintenance=0, config=CONFIG)
     backup_ids = [take_backup(cluster, tmp_path / "backup"), take_backup(cluster)]
+    wait_for_recovery_records(cluster)
     for name in STORE_NODES:
         cluster.kill(name)
     lose_etcd_disks(cluster)

@@ -1,8 +1,10 @@
 """Helpers for the tests of metadata backups and recovery."""
 
+import contextlib
 import json
 import shutil
 
+from harness.cluster import wait_until
 from support.etcd_members import replace_disk
 
 
@@ -52,3 +54,15 @@ def has_contents(path, contents):
 def read_recovery_record(cluster, name):
     with open(f"{cluster.get_node(name)['data_dir']}/recovery.json") as file:
         return file.read()
+
+
+def wait_for_recovery_records(cluster):
+    """Waits until each store node has copied the placement map with all nodes, which it polls once a second."""
+    names = [node["name"] for node in cluster.list_nodes("store")]
+
+    def is_current(name):
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            record = json.JSONDecoder().raw_decode(read_recovery_record(cluster, name))[0]
+            return len(json.loads(record["placement_map"])["members"]) == len(names)
+
+    wait_until(lambda: all(map(is_current, names)), "the nodes' copies of the placement map")
