@@ -8,7 +8,8 @@
 namespace sparsefs::vfs {
 namespace {
 
-Inode make_entry_inode(Inode inode, etcd::Sequence snapshot_id) {
+Inode make_entry_inode(Inode inode, etcd::Sequence snapshot_id, uint64_t view) {
+  if (S_ISDIR(inode.mode)) inode.device = view;
   inode.head = {.revision = inode.head.revision, .sequence = snapshot_id, .is_synced = true};
   inode.policy = inode.own_policy = {};
   return inode;
@@ -67,11 +68,14 @@ Result<Inode> SnapshotView::lookup_entry(KernelInodeKind kind, const Inode& dire
   if (kind == KernelInodeKind::kSnapshotEntry) {
     const auto tree = TRY(manager_->load_tree_by_id(directory.head.sequence, contexts));
     TRY(check_present_access(directory, S_IXOTH, caller));
-    return make_entry_inode(TRY(tree->lookup_entry({directory.id, name})), directory.head.sequence);
+    return make_entry_inode(TRY(tree->lookup_entry({directory.id, name})), directory.head.sequence, directory.device);
   }
   const auto get_top_directory = [&](const metadata::ImageRoot& root) -> Result<Inode> {
     const auto tree = TRY(manager_->load_tree(root, contexts));
-    return make_entry_inode(TRY(tree->get_inode(metadata::get_snapshot_directory_id(root))), root.sequence);
+    const InodeId top_id = metadata::get_snapshot_directory_id(root);
+    const bool is_detached = kind == KernelInodeKind::kDetachedSnapshotsDirectory;
+    const uint64_t view = directory.id == top_id && !is_detached ? 0 : 2 * directory.id + (is_detached ? 1 : 0);
+    return make_entry_inode(TRY(tree->get_inode(top_id)), root.sequence, view);
   };
   const CallContext context = contexts.make_context();
   if (kind == KernelInodeKind::kSnapshotsDirectory) {

@@ -11,7 +11,8 @@ class SnapshotManager;
 namespace sparsefs::vfs {
 
 // Presents snapshots as read-only trees. The inode of a kSnapshotEntry has its snapshot's ID as `head.sequence`, so a
-// kernel inode needs no other state. Thread-safe.
+// kernel inode needs no other state. A directory also has its view as `device`, which tells apart the paths that lead
+// to one snapshot: the kernel gives a directory inode one dentry, and cannot move that during a rename. Thread-safe.
 class SnapshotView {
  public:
   explicit SnapshotView(const Environment& environment);

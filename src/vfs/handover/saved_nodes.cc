@@ -125,7 +125,10 @@ SavedNodeIndex NodeIndex::export_state(ObjectTables& tables) const {
   SavedNodeIndex saved{.next_node_id = next_node_id_,
                        .nodes = tables.nodes.add_objects(nodes_ | std::views::values),
                        .names = names_.export_state(tables)};
-  for (const auto& [key, node] : current_nodes_) saved.current_nodes[key] = tables.nodes.add_object(node);
+  // import_state() computes each key from its node, so the saved keys need only differ.
+  for (const auto& [key, node] : current_nodes_) {
+    saved.current_nodes[{node->get_kind(), std::get<1>(key), node->get_id()}] = tables.nodes.add_object(node);
+  }
   return saved;
 }
 
@@ -133,7 +136,10 @@ void NodeIndex::import_state(const SavedNodeIndex& saved, const ObjectTables& ta
   *this = {};  // It had a root.
   next_node_id_ = saved.next_node_id;
   for (const KernelInodePointer& node : tables.nodes.get_objects(saved.nodes)) nodes_[node->get_id()] = node;
-  for (const auto& [key, node] : saved.current_nodes) current_nodes_[key] = tables.nodes.get_object(node);
+  for (const ObjectIndex index : saved.current_nodes | std::views::values) {
+    const KernelInodePointer node = tables.nodes.get_object(index);
+    current_nodes_[make_key(node->get_kind(), access_state(*node).inode)] = node;
+  }
   names_.import_state(saved.names, tables);
 }
 

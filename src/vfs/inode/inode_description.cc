@@ -63,7 +63,7 @@ struct stat make_attributes(KernelInode& node, const InodeState& state, bool has
   if (state.open.is_locked_after_removal) attributes.st_nlink = 0;
   attributes.st_uid = inode.uid;
   attributes.st_gid = inode.gid;
-  attributes.st_rdev = inode.device;
+  attributes.st_rdev = S_ISDIR(inode.mode) ? 0 : inode.device;
   attributes.st_blksize = kPreferredIoSize;
   attributes.st_size = S_ISREG(attributes.st_mode) ? file.size : inode.symlink_target.size();
   attributes.st_blocks = S_ISREG(attributes.st_mode) ? (count_data_bytes(node, file) + 511) / 512 : 0;

@@ -28,7 +28,8 @@ KernelInodePointer NodeIndex::get_or_create_node(KernelInodeKind kind, const Ino
 }
 
 NodeIndex::NodeKey NodeIndex::make_key(KernelInodeKind kind, const Inode& inode) {
-  return {kind, inode.id, has_fixed_sequence(kind) ? inode.head.sequence : 0};
+  return {kind, inode.id, has_fixed_sequence(kind) ? inode.head.sequence : 0,
+          kind == KernelInodeKind::kSnapshotEntry ? inode.device : 0};
 }
 
 // An empty file that is being locked has no bytes to keep, and its users must all agree on which file has the name.
@@ -40,7 +41,7 @@ KernelInodePointer NodeIndex::find_by_open_name(const EntryName& name) {
 }
 
 KernelInodePointer NodeIndex::find_current_node(InodeId id) {
-  const auto found = current_nodes_.find({KernelInodeKind::kInode, id, 0});
+  const auto found = current_nodes_.find({KernelInodeKind::kInode, id, 0, 0});
   return found == current_nodes_.end() ? nullptr : found->second;
 }
 

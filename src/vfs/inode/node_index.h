@@ -54,8 +54,8 @@ class NodeIndex {
   void import_state(const SavedNodeIndex& saved, const ObjectTables& tables);
 
  private:
-  // A revision file also has its sequence.
-  using NodeKey = std::tuple<KernelInodeKind, InodeId, etcd::Sequence>;
+  // A revision file also has its sequence, and a snapshot's entry its view (SnapshotView).
+  using NodeKey = std::tuple<KernelInodeKind, InodeId, etcd::Sequence, uint64_t>;
 
   static NodeKey make_key(KernelInodeKind kind, const Inode& inode);
   static InodeState& access_state(KernelInode& node) { return node.state_; }
