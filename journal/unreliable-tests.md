@@ -35,6 +35,9 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | `test_emptied_store_node_no_longer_blocks...` got another refusal than it expected | `store-1` registered first and ran for 0.7 s, less than one poll, so its record named no member of the new cluster | It waits for that record |
 | `LaterHostFindsTheChunksOfAHostThatSamples` failed in one of seven runs | Its backward reads now start a read-ahead, whose gets were counted for the later host | It reads the same offsets with no constant stride: 0 of 720 |
 | `test_throttled_store_sends_one_copy_and_accepts_commits[32]` saw 1.6 to 1.9 copies in 4 of 7 runs | A fault of the product: the commit of 128 KiB made its host refuse all peers. Without that commit, 8 of 8 passed | A host refuses peers only with 1 MiB of puts in flight: 12 of 12 |
+| `test_mount_forgets_idle_files...` fetched 1 to 5 blocks again in 3 of 12 runs | The test machine's kernel reclaims idle clean pages although memory is free | It and four tests of `test_changed_pages.py` hold their pages in pipes (`pin_cached_pages`). Their limits are the same |
+| `test_mount_that_starts_before_the_store_nodes...` got another refusal in 9 of 74 runs | With the log, a backup no longer waits for the nodes' copies of the placement map | It and two other tests wait for those copies |
+| 13 tests compare exact counters of a shared mount; none was seen to fail | An earlier test's background commit could change them | The teardown of `testbed` waits until no mount has an open file |
 
 ## Two store nodes that ended with no log line
 

@@ -34,11 +34,7 @@ ReadAheadPolicy::Decision ReadAheadPolicy::record_read(ByteRange request, uint64
 
   Stream& stream = find_or_create_stream(request, is_mapped);
   if (is_mapped) mapped_ranges_.assign(request, {});
-  stream.end = std::max(stream.end, request.end());
-  stream.prefetch_end = std::max(stream.prefetch_end, stream.end);
-  stream.read_bytes = std::min(stream.read_bytes + request.length, stream.end - stream.start);
-  ++stream.request_count;
-  stream.last_request_index = request_count_;
+  extend_stream(stream, request);
   if (const auto call = call_ends_.extract(request.offset)) stream.call_end = call.mapped();
   // A stream accepts the jumps of threads that share it, and so also those of a strided scan.
   const bool is_sparse = 2 * stream.read_bytes < stream.end - stream.start;
@@ -61,6 +57,19 @@ ReadAheadPolicy::Decision ReadAheadPolicy::record_read(ByteRange request, uint64
 void ReadAheadPolicy::announce_read(ByteRange range) {
   if (call_ends_.size() >= kMaxStreamCount) call_ends_.clear();  // Requests for dirty bytes or holes never arrive.
   call_ends_[range.offset] = range.end();
+}
+
+void ReadAheadPolicy::add_stream(ByteRange range) {
+  ++request_count_;
+  extend_stream(find_or_create_stream(range, /*is_mapped=*/false), range);
+}
+
+void ReadAheadPolicy::extend_stream(Stream& stream, ByteRange request) const {
+  stream.end = std::max(stream.end, request.end());
+  stream.prefetch_end = std::max(stream.prefetch_end, stream.end);
+  stream.read_bytes = std::min(stream.read_bytes + request.length, stream.end - stream.start);
+  ++stream.request_count;
+  stream.last_request_index = request_count_;
 }
 
 // These bytes are certain to be read, so they need no budget.

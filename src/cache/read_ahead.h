@@ -25,6 +25,8 @@ class ReadAheadPolicy {
   void expect_mapped_edits() { expects_mapped_edits_ = true; }
   // The next request at `range.offset` belongs to a call that reads all of `range`.
   void announce_read(ByteRange range);
+  // Records a sequential read of `range` that record_read() has not seen.
+  void add_stream(ByteRange range);
   bool is_read_ahead(ByteRange range) const { return unread_.overlaps(range); }
 
  private:
@@ -41,6 +43,7 @@ class ReadAheadPolicy {
   };
 
   Stream& find_or_create_stream(ByteRange request, bool is_mapped);
+  void extend_stream(Stream& stream, ByteRange request) const;
   // These return the offset up to which to read ahead, or 0.
   uint64_t find_call_end(const Stream& stream, uint64_t file_size) const;
   uint64_t find_window_end(const Stream& stream, ByteRange request, uint64_t file_size, bool is_mapped) const;

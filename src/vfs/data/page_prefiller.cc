@@ -26,7 +26,6 @@ std::optional<Buffer> PagePrefiller::record_page_read(const FileHandle& handle, 
     scan = std::make_shared<Scan>(node, id, file, resume_or_create_plan(file, size));
   }
   scan->readers.insert(&handle);
-  scan->is_mapped |= handle.is_mapped();
   if (advice.load_offset) scan->plan.expect_load(*advice.load_offset);
   std::optional<Buffer> bytes = scan->plan.record_request(range, handle.is_mapped());
   if (!schedule_ranges(*scan)) return bytes;
@@ -98,12 +97,9 @@ void PagePrefiller::suspend_plan(const Scan& scan) {
 
 bool PagePrefiller::schedule_ranges(Scan& scan) {
   if (scan.stop_source.stop_requested()) return false;
-  // Read-ahead follows the streams of read() by itself, but not the jumps of a loader.
-  const bool needs_prefetch = scan.is_mapped || scan.plan.is_load_expected();
   const uint64_t window = std::max(scan.file->get_scan_advice().window, options_.store_size);
-  for (const ByteRange range : scan.plan.schedule_ranges(window)) {
-    if (needs_prefetch) scan.file->prefetch_range(range);
-  }
+  // Read-ahead alone does not follow the jumps of a loader, and the workers overtake it in a scan.
+  for (const ByteRange range : scan.plan.schedule_ranges(window)) scan.file->prefetch_range(range);
   return scan.plan.has_work();
 }
 

@@ -53,7 +53,6 @@ class PagePrefiller {
     std::set<const FileHandle*> readers;
     std::stop_source stop_source;
     size_t worker_count = 0;
-    bool is_mapped = false;
     std::once_flag memory_limit_check;
   };
 

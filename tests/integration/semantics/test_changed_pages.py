@@ -74,6 +74,7 @@ def test_reader_downloads_about_the_changed_bytes(testbed, reader, read):
     contents = bytearray(testbed.publish_file(size=96 * MIB))
     assert count_fetched_bytes(reader, read, contents) >= len(contents)
     for offsets, length in [([40 * MIB], 4), ([0, 21 * MIB + 5, 70 * MIB], 3 * MIB), ([len(contents)], 2 * MIB + 1)]:
+        testbed.pin_cached_pages()
         commit_deltas(testbed.remote / "model", contents, offsets, length)
         sparsefs.log(reader / "model")  # An open that reads nothing.
         assert count_fetched_bytes(reader, read, contents) < 1.1 * len(offsets) * length + MIB
@@ -82,6 +83,7 @@ def test_reader_downloads_about_the_changed_bytes(testbed, reader, read):
 def test_pages_survive_several_commits_a_compaction_and_a_handover(testbed, reader):
     contents = bytearray(testbed.publish_file(size=64 * MIB))
     count_fetched_bytes(reader, read_in_parts, contents)
+    testbed.pin_cached_pages()
     for index in range(3):
         commit_deltas(testbed.remote / "model", contents, [index * MIB], 100)
         (reader / "model").stat()
@@ -110,6 +112,22 @@ def test_scan_reads_ahead_again_after_the_kernel_has_evicted_the_pages(testbed, 
     missed_bytes = reader.get_counter("cache_miss_bytes")
     count_fetched_bytes(reader, read_in_parts, contents)
     assert reader.get_counter("cache_miss_bytes") - missed_bytes < len(contents) / 2
+
+
+def test_second_scan_reads_ahead_although_some_requests_are_swapped(testbed):
+    testbed.use_private_mount(SMALL_CACHE | {"mount.passthrough": False, "mount.prefill_thread_count": 0})
+    contents = testbed.publish_file(size=96 * MIB)
+    order = list(range(96))
+    for index in range(20, 95, 14):
+        order[index : index + 2] = index + 1, index
+    for _ in range(2):
+        missed_bytes = testbed.local.get_counter("cache_miss_bytes")
+        with open(testbed.local / "model", "rb", buffering=0) as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+            for offset in (index * MIB for index in order):
+                assert_same_bytes(os.pread(file.fileno(), MIB, offset), contents[offset : offset + MIB])
+            drop_cached_pages(file.fileno())
+        assert testbed.local.get_counter("cache_miss_bytes") - missed_bytes < len(contents) / 2
 
 
 class RandomEditor:
@@ -203,6 +221,7 @@ def test_open_handle_keeps_its_revision_and_the_next_open_gets_the_change(testbe
     previous_contents = bytes(contents)
     with open(reader / "model", "rb") as file:
         assert_same_bytes(file.read(), contents)
+        testbed.pin_cached_pages()
         commit_deltas(testbed.remote / "model", contents, [5 * MIB], 100)
         assert count_fetched_bytes(reader, read_in_parts, previous_contents) == 0
     assert count_fetched_bytes(reader, read_in_parts, contents) < MIB
@@ -235,6 +254,7 @@ def test_new_mapping_beside_an_old_one_downloads_only_the_change(testbed, is_ren
     mapping = map_file(testbed.local / "model")
     assert_same_bytes(mapping.load(), contents)
     for offsets in ([0, 50 * MIB + 1], [len(contents)], [7 * MIB]):
+        testbed.pin_cached_pages()
         old_mapping, old_contents = mapping, bytes(contents)
         if is_renamed:
             sparsefs.clone(testbed.remote / "model", testbed.remote / "next")

@@ -82,6 +82,7 @@ def test_mount_forgets_idle_files_and_keeps_what_is_in_use(testbed):
     testbed.use_private_mount({"cache.size": 0, "cache.memory_size": "16MiB"})
     contents = testbed.publish_file(size=32 * MIB)
     assert_same_bytes((testbed.local / "model").read_bytes(), contents)
+    testbed.pin_cached_pages()
     run_concurrently(create_files, [testbed.remote / f"directory-{index}" for index in range(10)])
     working_directory = testbed.local / "directory-0"
     with subprocess.Popen(["sh", "-c", "read line; pwd -P"], cwd=working_directory, stdin=-1, stdout=-1) as shell:

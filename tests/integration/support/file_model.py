@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import re
@@ -219,6 +220,26 @@ def drop_cached_pages(descriptor, offset=0, length=0):
         for run in re.finditer(b"\1+", residency.raw):
             advise(run.start() * mmap.PAGESIZE, len(run[0]) * mmap.PAGESIZE, populate_read)
         check_libc_result(advise(0, length, pageout))
+
+
+def pin_cached_pages(path, exit_stack):
+    """Reads the file into pipes, whose references keep the kernel from reclaiming its pages until `exit_stack` unwinds.
+
+    Some kernels reclaim idle pages although memory is free. The pipes hold no inode and prevent no invalidation.
+    """
+    with open(path, "rb") as file:
+        size = os.fstat(file.fileno()).st_size
+        for start in range(0, size, MIB):
+            read_end, write_end = os.pipe()
+            exit_stack.callback(os.close, read_end)
+            with open(write_end, "wb"):
+                try:
+                    fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, MIB)
+                except PermissionError:
+                    pytest.skip("fs.pipe-user-pages-soft is too low for the file")
+                offset, end = start, min(size, start + MIB)
+                while offset < end:
+                    offset += os.splice(file.fileno(), write_end, end - offset, offset_src=offset)
 
 
 class Mapping:

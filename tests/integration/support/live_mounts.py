@@ -11,7 +11,16 @@ from functools import cache, cached_property
 from pathlib import Path
 
 from harness.cluster import Cluster, run_sparsefs, wait_until
-from support.file_model import FILE_SIZE, TIMEOUT_SECONDS, BackgroundCall, ModelFile, assert_same_bytes, generate_bytes
+from support.file_model import (
+    FILE_SIZE,
+    MIB,
+    TIMEOUT_SECONDS,
+    BackgroundCall,
+    ModelFile,
+    assert_same_bytes,
+    generate_bytes,
+    pin_cached_pages,
+)
 
 # A child closes the descriptors that it inherits, and each such close commits a writable file. Children therefore
 # come from a fork server that starts before any file is open.
@@ -139,6 +148,12 @@ class Testbed:
         base = self.publish_file(name, size)
         return self.open_file(self.local / name, flags, base), base
 
+    def pin_cached_pages(self, name="model"):
+        """Keeps a file that the local host has just read in its page cache, until the test ends."""
+        fetched_bytes = self.local.get_fetched_bytes()
+        pin_cached_pages(self.local / name, self.exit_stack)
+        assert self.local.get_fetched_bytes() - fetched_bytes < 8 * MIB, f"{name} was not cached"
+
     def start_process(self, function, *arguments):
         self._children.append(ChildProcess(function, *arguments))
         return self._children[-1]
@@ -233,5 +248,11 @@ class Testbed:
         for name in self._private_mount_names:
             self.cluster.run_cluster_command("remove", name)
         self.cluster.assert_mounts_live()
+        # A late commit or draft would change the counters of the next test.
+        mount_count = len(self.cluster.mounts)
+        wait_until(
+            lambda: not any(self.cluster.get_stats(index).get("open_files") for index in range(mount_count)),
+            "the end of the background commits",
+        )
         shutil.rmtree(self.remote.directory)
         self.cluster.run_with_config("gc")
