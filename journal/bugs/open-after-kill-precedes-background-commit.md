@@ -1,12 +1,15 @@
 # The history checker rejected an open that followed a killed close
 
-**Open.** One run of `test_promises_hold_under_faults`, at commit fc60fb29 and a load average near 100, reported `close-to-open`: "opened 5096, replaced 26.8 s earlier".
+**Refuted: the oracle was wrong.** One run of `test_promises_hold_under_faults` reported `close-to-open`: "opened 5096, replaced 26.8 s earlier". A language model
+then repeated the test under load, and got three such records in 11 runs, as `exact-read`.
 
-**The record.** A session truncated the file, wrote beyond that size, and was killed in its last close while the store corrupted payloads, so that flush was cancelled. The mount logged no discard.
-0.8 s after the kill, the next session opened the file on that host, and read 30 KB of zeros. The mount was killed 10 ms later. No other call of that session succeeded.
+**The records.** A worker is killed while the store corrupts payloads, so the background commit of its changes is delayed. The next session of that host opens the file and reads those
+changes, with the killed session's own stamps. The mount is killed about a second later, which ends the commit. Stalled puts, a killed writer, a read and a killed mount force this order.
 
-**Reading.** The killed session's file has a hole in exactly that range. So the open probably got that host's acknowledged writes, whose background commit the crash then ended, and the
-old revision matches only because it has zeros there too. The record cannot exclude the old revision, and the case was not reproduced.
+**Why that is right.** A host reads its own acknowledged writes, and a crash may lose those that were not synced. An open that always waits for the background commit was
+[rejected](open-during-background-commit-gets-stale-base.md).
 
-**What is undecided.** The rule requires every base to have been a head, also after a kill. Either an open must wait for that commit, or the oracle must accept a killed session's
-changes as a base when the mount dies before it commits them. The test is unchanged, and can fail so again.
+**The oracle** now accepts a base of the killed session plus all its acknowledged changes, if the reader is on the same host, committed nothing, and that mount then crashed.
+
+**Tests.** `test_reader_before_a_mount_crash_may_see_only_the_exact_changes_of_a_killed_session`, which rejects a torn write, a missing write, a hole and another base, and
+`test_uncommitted_changes_are_visible_only_after_a_kill_on_the_mount_that_crashes`.

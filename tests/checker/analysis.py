@@ -4,12 +4,13 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 from checker.content import CELL_BYTES, GARBAGE_STAMP, Content
-from checker.errors import FaultLog, check_errors
-from checker.model import Revision, SessionModel
-from checker.records import Call, load_calls
+from checker.errors import RECOVERY_SECONDS, FaultLog, check_errors
+from checker.model import Mutation, Revision, SessionModel
+from checker.records import Call, get_process_index, load_calls
 from checker.report import Report
 from checker.workloads import SESSION_WORKLOAD, WORKLOADS
 
@@ -34,6 +35,7 @@ class FileAnalysis:
         self._sessions = [SessionModel(calls) for calls in calls_by_session.values() if not calls[0]["error"]]
         self._revisions: dict[int, Revision] = {}
         self._heads: list[Revision] = []
+        self._bases: dict[int, list[Content]] = {}  # By session: the contents that it may have opened.
         self._replacement_times: list[float] = []  # When each of _heads had certainly been replaced.
 
     def _add_violation(self, rule: str, description: str) -> None:
@@ -50,8 +52,7 @@ class FileAnalysis:
             self._check_drafts(session)
             self._check_flushes(session)
         self._check_commit_order()
-        for session in self._sessions:
-            self._check_contents(session)
+        self._check_contents()
         self._report.counts["sessions"] += len(self._sessions)
         self._report.counts["revisions"] += len(self._revisions)
 
@@ -188,25 +189,44 @@ class FileAnalysis:
             heads.append(self._heads[index])
         return heads
 
-    def _check_contents(self, session: SessionModel) -> None:
-        """Requires one base that explains all revisions and reads."""
-        heads = self._find_possible_heads(session.open_call)
-        if not all(find_mismatch(session, head.content) for head in heads):
-            return
-        if self._may_have_undone_base(session):
-            self._report.counts["sessions on an unconfirmed revision that a recovery undid"] += 1
-        else:
-            self._diagnose_mismatch(session, heads)
+    def _check_contents(self) -> None:
+        """Requires for each session one base that explains all its revisions and reads."""
+        for session in self._sessions:
+            heads = self._find_possible_heads(session.open_call)
+            self._bases[session.id] = [head.content for head in heads if not find_mismatch(session, head.content)]
+        for session in self._sessions:
+            if self._bases[session.id]:
+                continue
+            self._bases[session.id] = [b for b in self._list_lost_bases(session) if not find_mismatch(session, b)]
+            if self._bases[session.id]:
+                self._report.counts["sessions on unconfirmed changes that a fault then lost"] += 1
+            else:
+                self._diagnose_mismatch(session, self._find_possible_heads(session.open_call))
 
-    def _may_have_undone_base(self, session: SessionModel) -> bool:
-        """Whether the session may have opened the commit of a failed flush. It must then have committed nothing."""
-        opening, may_precede_recovery = session.open_call, self._faults.may_precede_recovery
-        failures = (flush for other in self._sessions for flush in other.flushes if flush["error"])
-        return (
-            not session.revisions
-            and may_precede_recovery(opening)
-            and any(flush["start"] < opening["end"] and may_precede_recovery(flush) for flush in failures)
-        )
+    def _list_lost_bases(self, session: SessionModel) -> Iterator[Content]:
+        """Yields the contents that `session` may have opened although they are no revision. It then committed nothing.
+
+        They are the commit of a failed flush that a recovery undid, or the acknowledged changes of a killed session,
+        whose background commit a recovery or the crash of their common mount then lost.
+        """
+        opening, faults = session.open_call, self._faults
+        if session.revisions:
+            return
+        precedes_recovery = faults.may_precede_recovery(opening)
+        precedes_crash = faults.has_mount_crash(opening | {"end": opening["end"] + RECOVERY_SECONDS})
+        last_writers = {}
+        for writer in self._sessions:
+            if writer is session or not writer.mutations or writer.open_call["start"] > opening["end"]:
+                continue
+            last_writers[get_process_index(writer.id)] = writer
+            for flush in writer.flushes if precedes_recovery else ():
+                if flush["error"] and flush["start"] < opening["end"] and faults.may_precede_recovery(flush):
+                    cuts = writer.list_possible_cuts(flush["start"], min(flush["end"], opening["end"]), session)
+                    yield from apply_cuts(self._bases[writer.id], cuts)
+        for index, writer in last_writers.items():
+            is_local = index == get_process_index(session.id)
+            if writer.is_killed and not writer.drafts and (precedes_recovery or (precedes_crash and is_local)):
+                yield from apply_cuts(self._bases[writer.id], writer.list_possible_cuts(math.inf, math.inf, session))
 
     def _diagnose_mismatch(self, session: SessionModel, heads: list[Revision]) -> None:
         context = f"session {session.id} at {session.open_call['start']:.3f}, heads {[h.sequence for h in heads]}"
@@ -222,6 +242,14 @@ class FileAnalysis:
             base = self._revisions.get(session.revisions[0].entry["base_sequence"], base)
         rule, mismatch = find_mismatch(session, base.content) or ("close-to-open", "this base was not the head")
         self._add_violation(rule, f"{context}: with base {base.sequence}, {mismatch}")
+
+
+def apply_cuts(bases: list[Content], cuts: set[frozenset[Mutation]]) -> Iterator[Content]:
+    for base, cut in itertools.product(bases, cuts):
+        content = base.copy()
+        for mutation in sorted(cut, key=lambda mutation: mutation.start):
+            mutation.apply_to(content)
+        yield content
 
 
 def find_mismatch(session: SessionModel, base: Content) -> tuple[str, str] | None:

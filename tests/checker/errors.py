@@ -11,6 +11,11 @@ from checker.report import Report
 RECOVERY_SECONDS = 30  # Calls may still fail this long after a fault ends.
 UNCONFIRMED_SECONDS = 2  # An update can be visible this long before the metadata log has it.
 RECOVERY_FAULT_NAMES = ("erase_etcd_disks", "restore_old_etcd_disks", "fork_recovery")
+# These excuse no error: the cluster works without one server, and a killed worker has its own rule.
+TOLERATED_FAULT_PATTERN = re.compile(
+    "kill_worker|hand_over|(kill|pause)_log_writer|drain_node|add_and_remove_node|collect_concurrently"
+    "|((kill|pause|partition|restart)_nodes|corrupt_payloads|fail_requests|cut_power):(store|meta|maintenance):1$"
+)
 FAULT_ERRORS = {"EIO", "ENOSPC", "ENOTCONN", "ECONNABORTED", "UNFINISHED"}
 DISCARD_ERRORS = {*FAULT_ERRORS, "ESTALE"}
 DESCRIPTOR_CALL_KINDS = {"write", "read", "truncate", "stat", "fsync", "close"}  # Of the workload `sessions`.
@@ -23,8 +28,7 @@ class FaultLog:
         self._is_recorded = bool(faults)
         self.worker_kills = [fault for fault in faults if fault["name"].startswith("kill_worker")]
         self.recoveries = [fault for fault in faults if fault["name"].startswith(RECOVERY_FAULT_NAMES)]
-        # A handover excuses no error.
-        self._cluster_faults = [fault for fault in faults if not fault["name"].startswith(("kill_worker", "hand_over"))]
+        self._cluster_faults = [fault for fault in faults if not TOLERATED_FAULT_PATTERN.match(fault["name"])]
 
     def may_affect_cluster(self, start: float, end: float) -> bool:
         return not self._is_recorded or any(

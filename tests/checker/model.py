@@ -70,6 +70,7 @@ class SessionModel:
         self.mutations = [m for c in self.calls if c["kind"] in ("write", "truncate") for m in create_mutations(c)]
         self.flushes = [call for call in self.calls if call.get("is_flush")]
         self.is_closed_cleanly = any(call.get("is_last") and not call["error"] for call in self.calls)
+        self.is_killed = not any(call.get("is_last") and call["end"] < math.inf for call in self.calls)
         self.has_failed_mutation = any(mutation.end == math.inf for mutation in self.mutations)
 
     def infer_cut(self, content: Content) -> frozenset[Mutation]:
@@ -87,6 +88,17 @@ class SessionModel:
         cut.update(m for m in self.mutations if m.low is None and m.high == content.size)
         last_start = max(mutation.start for mutation in cut)
         return frozenset(cut.union(m for m in self.mutations if m.end < last_start))
+
+    def list_possible_cuts(self, start: float, end: float, reader: "SessionModel") -> set[frozenset[Mutation]]:
+        """Returns the cuts between `start` and `end` that differ in what `reader` can have observed of them."""
+        stamps = {stamp for call in reader.calls for _, _, stamp in call.get("extents", ())}
+        candidates = [m for m in self.mutations if m.start < end]
+        certain = {m for m in candidates if m.end < start or m.stamp in stamps}
+        cuts = set()
+        for cut in (certain | {m} for m in candidates):  # One more mutation may have changed the size.
+            last_start = max(mutation.start for mutation in cut)
+            cuts.add(frozenset(cut.union(m for m in candidates if m.end < last_start)))
+        return cuts
 
     def get_required_mutations(self, flush: Call) -> set[Mutation]:
         return {m for m in self.mutations if m.end < flush["start"] or (m.stamp == flush["id"] and m.end < math.inf)}

@@ -6,6 +6,7 @@ never changes again. If it has `is_complete`, it also confirms that size.
 
 import contextlib
 import errno
+import json
 import os
 import random
 import shutil
@@ -88,27 +89,32 @@ class Job(contextlib.ExitStack):
                 raise OSError(errno.EIO, "page fault failed") if error.errno == errno.EFAULT else error from None
 
 
-def _read_head(path: str, directory: int) -> bytes:
-    """A file whose first save is unpublished has an empty head, of which a read gives EIO."""
+def _has_fsync_policy(host: Host, descriptor: int) -> bool:
+    path = os.readlink(f"/proc/self/fd/{descriptor}")
+    return json.loads(host.run_program("policy", "show", path, "--json"))["commit"] == "fsync"
+
+
+def _read_head(host: Host, path: str, directory: int) -> bytes:
+    """With `commit=fsync`, a file whose first save is unpublished has an empty head, of which a read gives EIO."""
     descriptor = os.open(path, os.O_RDONLY, dir_fd=directory)
     try:
         return layout.read_cells(descriptor)
     except OSError as error:
-        if error.errno != errno.EIO or os.fstat(descriptor).st_size > 0:
+        if error.errno != errno.EIO or os.fstat(descriptor).st_size > 0 or not _has_fsync_policy(host, descriptor):
             raise
         return b""
     finally:
         os.close(descriptor)
 
 
-def _read_job_file(job_id: int, directory: int) -> tuple[bytes, bool]:
+def _read_job_file(host: Host, job_id: int, directory: int) -> tuple[bytes, bool]:
     """Also returns whether the bytes are those of `model.tmp`, which the job has not renamed over an empty `model`."""
-    if data := _read_head(f"{job_id}/model", directory):
+    if data := _read_head(host, f"{job_id}/model", directory):
         return data, False
     try:
-        return _read_head(f"{job_id}/model.tmp", directory), True
+        return _read_head(host, f"{job_id}/model.tmp", directory), True
     except FileNotFoundError:
-        return _read_head(f"{job_id}/model", directory), False
+        return _read_head(host, f"{job_id}/model", directory), False
 
 
 def audit(host: Host, directory: int, audited: set[object], is_final: bool) -> None:
@@ -119,7 +125,7 @@ def audit(host: Host, directory: int, audited: set[object], is_final: bool) -> N
         if job_id in audited or (job_id in newest_ids.values() and not is_final):
             continue
         with contextlib.suppress(FileNotFoundError), host.recorder.record_call("read_job", job_id=job_id) as result:
-            data, result["is_temporary"] = _read_job_file(job_id, directory)
+            data, result["is_temporary"] = _read_job_file(host, job_id, directory)
             expected = generate_content(job_id)
             prefix = data if expected.startswith(data) else os.path.commonprefix([data, expected])
             result.update(size=len(data), correct_length=len(prefix))

@@ -20,7 +20,7 @@ PROGRESS_KIND = "flush_rows"
 LOG_PATH = "logs/log"
 LIST_PATH = "checkpoints/list"
 UNSYNCED_PATH = "checkpoints/unsynced"
-SYNCED_ID = 0  # Of the only save of that file that is synced. No call has it.
+SYNCED_ID = 2**64 - 1  # Of the only save of that file that is synced. No call has it, and no byte is that of a hole.
 POLICIES = {
     "logs": ["commit=always", "conflict=append"],
     "checkpoints": ["commit=fsync", "conflict=refuse", "visibility=open"],

@@ -291,3 +291,74 @@ def test_only_a_recovery_may_undo_a_visible_commit_and_only_if_its_flush_failed(
     calls |= {call["id"]: call for call in later_calls}
     fault = create_call(0, "fault", 36, 50, name=fault_name, targets=[])
     assert find_violated_rules(calls, revisions, faults=[fault]) == expected_rules
+
+
+def add_reader(calls, session, start, extents):
+    calls[session] = create_call(session, "open", start, session=session)
+    calls[session + 1] = create_call(session + 1, "read", start + 2, session=session, range=(0, 20), extents=extents)
+
+
+def create_unconfirmed_write(calls):
+    """Host 0 overwrites cells 0 to 5 of the last revision."""
+    calls[8] = create_call(8, "open", 30, session=8)
+    calls[9] = create_write(9, 8, 32, 33, 0, 1)
+    calls[10] = create_write(10, 8, 34, 35, 1, 5)
+
+
+LOST_BASE_CASES = [
+    ([(0, 1, 9), (1, 5, 10), (5, 10, 3)], set()),
+    ([(0, 1, 9), (1, 3, 10), (3, 10, 3)], {"exact-read"}),  # A torn write.
+    ([(0, 1, 9), (1, 10, 3)], {"exact-read"}),  # An acknowledged write is missing.
+    ([(0, 1, 9), (1, 5, 10), (5, 10, 0)], {"exact-read"}),  # An unfilled hole.
+    ([(0, 1, 9), (1, 5, 10), (5, 8, 4), (8, 10, 3)], {"exact-read"}),  # Another base.
+]
+
+
+@pytest.mark.parametrize(("extents", "expected_rules"), LOST_BASE_CASES)
+def test_reader_before_a_recovery_may_see_only_the_exact_commit_of_a_failed_flush(extents, expected_rules):
+    calls, revisions = create_valid_history()
+    create_unconfirmed_write(calls)
+    calls[11] = create_call(11, "close", 36, 45, session=8, is_flush=True, is_last=True) | FAILED
+    add_reader(calls, SECOND_HOST + 10, 37, extents)
+    fault = create_call(200, "fault", 39, 44, name="erase_etcd_disks:meta:all")
+    assert find_violated_rules(calls, revisions, faults=[fault]) == expected_rules
+
+
+@pytest.mark.parametrize(("extents", "expected_rules"), LOST_BASE_CASES)
+def test_reader_before_a_mount_crash_may_see_only_the_exact_changes_of_a_killed_session(extents, expected_rules):
+    calls, revisions = create_valid_history()
+    create_unconfirmed_write(calls)
+    add_reader(calls, 20, 37, extents)
+    fault = create_call(200, "fault", 41, 44, name="kill_nodes:mount:1", targets=["mount-0"])
+    assert find_violated_rules(calls, revisions, faults=[fault]) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("reader", "crashed_mount", "is_closed"),
+    [
+        (20, "mount-1", False),
+        (SECOND_HOST + 10, "mount-0", False),
+        (SECOND_HOST + 10, "mount-1", False),
+        (20, "mount-0", True),
+    ],
+)
+def test_uncommitted_changes_are_visible_only_after_a_kill_on_the_mount_that_crashes(reader, crashed_mount, is_closed):
+    calls, revisions = create_valid_history()
+    create_unconfirmed_write(calls)
+    if is_closed:
+        calls[11] = create_call(11, "close", 35.5, 36, session=8, is_flush=True, is_last=True) | FAILED
+    add_reader(calls, reader, 37, LOST_BASE_CASES[0][0])
+    fault = create_call(200, "fault", 41, 44, name="kill_nodes:mount:1", targets=[crashed_mount])
+    assert "exact-read" in find_violated_rules(calls, revisions, faults=[fault])
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_rules"),
+    [("kill_nodes:store:1", {"errors"}), ("pause_nodes:meta:1", {"errors"}), ("pause_nodes:meta:2", set())],
+)
+def test_fault_of_one_server_explains_no_error(name, expected_rules):
+    calls, revisions = create_valid_history()
+    calls[8] = create_call(8, "open", 31, session=8) | FAILED
+    assert (
+        find_violated_rules(calls, revisions, faults=[create_call(200, "fault", 30, 33, name=name)]) == expected_rules
+    )

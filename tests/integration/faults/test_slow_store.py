@@ -18,8 +18,12 @@ from support.file_model import KIB, MIB, BackgroundCall, Mapping, copy_range, ge
 from support.jobs import sync_path
 
 
-@pytest.mark.parametrize("delay_seconds", [0.5, 25], ids=["first attempt", "second attempt"])
-def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed, delay_seconds):
+@pytest.mark.parametrize(
+    ("delay_seconds", "buffer_offset"),
+    [(0.5, 0), (25, 0), (0.5, 48)],
+    ids=["first attempt", "second attempt", "unaligned"],
+)
+def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed, delay_seconds, buffer_offset):
     """The read queues behind others. Commits release its chunk, which is collected before the get is sent."""
     other_read_count = 40
     testbed.use_private_mount({"mount.staging_memory_size": 0})  # Otherwise the mount keeps its uploads in memory.
@@ -34,7 +38,7 @@ def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed,
         read.wait_until_blocked()
     time.sleep(0.5)
     # The kernel splits a call with an unaligned buffer in two, and a concurrent call may run between those requests.
-    buffer, write_buffer = mmap.mmap(-1, MIB), mmap.mmap(-1, MIB)
+    buffer, write_buffer = (memoryview(mmap.mmap(-1, MIB + buffer_offset))[buffer_offset:] for _ in range(2))
     read = BackgroundCall(os.preadv, file.descriptor, [buffer], 0).wait_until_blocked()
     time.sleep(delay_seconds)
     versions = [bytes(file.expected)]
@@ -50,7 +54,15 @@ def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed,
     testbed.cluster.send_signal(testbed.local.name, signal.SIGCONT)
     wait_until(read.done, "the read to end long before mount.io_timeout", timeout=100)
     assert read.result() == MIB
-    assert buffer[:] in versions
+    for request in (slice(0, MIB - buffer_offset), slice(MIB - buffer_offset, MIB)):
+        assert bytes(buffer[request]) in [version[request] for version in versions]
+    print(
+        "TRACE",
+        [
+            [v[r] for v in versions].index(bytes(buffer[r]))
+            for r in (slice(0, MIB - buffer_offset), slice(MIB - 48, MIB))
+        ],
+    )
 
 
 def test_sequential_reader_of_a_throttled_store_gets_no_error(start_cluster):

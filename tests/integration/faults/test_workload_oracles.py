@@ -104,7 +104,7 @@ VALID_HISTORIES = {
         create_call(5, "read_head", id_count=1),
         create_call(20, "read_log", ids=[1]),
         create_call(21, "read_list", ids=[4]),
-        create_call(22, "read_unsynced", ids=[0]),
+        create_call(22, "read_unsynced", ids=[2**64 - 1]),
     ],
     "readers": [
         create_call(1, "publish_id"),
