@@ -4,7 +4,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 
 | Symptom | Cause | Change |
 |---|---|---|
-| `HistoryTest.RandomOperationsMatchAListPerName` timed out under ASan | Its 40 rounds shared one deadline of 120 s. Its shard took 61 s in CI | Under a sanitizer, each round has that deadline. The seed and the workload are the same |
+| `HistoryTest.RandomOperationsMatchAListPerName` timed out under ASan, and at a load of 200 | Its 40 rounds shared one deadline of 120 s. Its shard took 61 s in CI | Each round has that deadline. The seed and the workload are the same |
 | `test_scattered_regions_download_little_more_than_is_read` failed once | It downloads 1.182 times what it reads, against a limit of 1.2, and both replies of a hedged get count. Pauses of the nodes gave 1.196 to 1.279 | The limit stays. It and two other short reads use one store node, so no get is hedged |
 | The same test then failed in 3 of about 270 runs, with up to 1.657 and no hedge | The kernel's read-ahead is asynchronous. From reading: if its caller has ended or waits in a page fault, the mount takes the file for mapped, and reads further ahead. That costs only traffic | The readers have resident buffers, and live until the count. 600 runs gave at most 1.182 |
 | The model test failed 3 of 36 runs on a busy core, with seeds 187 and 222 | The model was wrong. The commit of a close whose process is killed continues, and its failure spares a logger, as documented. Beside an earlier failed close, the model expected no such commit | It now permits that failure, only with faults and after such a close. Batches of 100 runs of those seeds failed 9 of 11 times before, and 0 of 8 after |

@@ -56,13 +56,6 @@ def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed,
     assert read.result() == MIB
     for request in (slice(0, MIB - buffer_offset), slice(MIB - buffer_offset, MIB)):
         assert bytes(buffer[request]) in [version[request] for version in versions]
-    print(
-        "TRACE",
-        [
-            [v[r] for v in versions].index(bytes(buffer[r]))
-            for r in (slice(0, MIB - buffer_offset), slice(MIB - 48, MIB))
-        ],
-    )
 
 
 def test_sequential_reader_of_a_throttled_store_gets_no_error(start_cluster):

@@ -239,9 +239,7 @@ TEST_F(HistoryTest, RandomOperationsMatchAListPerName) {
     expected[target] = std::move(expected.extract(source).mapped());
   };
   for (int round = 0; round < 40; ++round) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-    context = make_context();  // Under a sanitizer, all rounds together can outlast one deadline.
-#endif
+    context = make_context();  // On a slow machine, all rounds together can outlast one deadline.
     for (size_t count = generator() % 300; count > 0; --count) rename_randomly();
     const uint64_t keep_count = 1 + generator() % 150;
     bool is_nested = false;
