@@ -1,0 +1,86 @@
+"""The consequences of a damaged database in a running etcd member."""
+
+import os
+import re
+
+import pytest
+
+from harness.processes import list_child_pids, wait_until
+from support.etcd_members import (
+    MEMBERS,
+    decode,
+    encode,
+    get_data_directory,
+    kill_members,
+    list_metadata_problems,
+    replace_disk,
+)
+
+DATABASE_PATH = "etcd/member/snap/db"
+MARKER = b"original value"
+PAGE_SIZE = 4096
+
+
+def store_marker(cluster, etcd, name):
+    """Puts MARKER between other values, so that no later update touches its page. Returns the database's path."""
+    values = [b"x" * 512] * 20 + [MARKER] + [b"x" * 512] * 20 + [b"last value"]
+    for index, value in enumerate(values):
+        etcd.call_until_success(name, "kv/put", key=encode(b"test/%d" % index), value=encode(value))
+    path = get_data_directory(cluster, name) / DATABASE_PATH
+    wait_until(lambda: values[-1] in path.read_bytes(), "the write of the database")
+    return path
+
+
+def overwrite_marker(path):
+    with path.open("r+b", buffering=0) as file:
+        for match in re.finditer(MARKER, file.read()):
+            os.pwrite(file.fileno(), MARKER.upper(), match.start())
+
+
+def zero_marked_pages(path):
+    with path.open("r+b", buffering=0) as file:
+        for match in re.finditer(MARKER, file.read()):
+            os.pwrite(file.fileno(), bytes(PAGE_SIZE), match.start() // PAGE_SIZE * PAGE_SIZE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/damaged-page-hangs-etcd-member.md")
+def test_running_member_with_a_damaged_page_is_restarted(start_members):
+    cluster, etcd = start_members(consistency_check_interval="1s")
+    path = store_marker(cluster, etcd, "meta-0")
+    supervisor_pid, etcd_pid = cluster.get_running_pids()["meta-0"], cluster.get_etcd_pid("meta-0")
+    cluster.pause("meta-0")
+    zero_marked_pages(path)
+    cluster.resume("meta-0")
+    wait_until(lambda: etcd_pid not in list_child_pids(supervisor_pid), "the stop of etcd", timeout=10, interval=0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/removed-diverged-member-fails-status.md")
+def test_status_does_not_report_the_divergence_of_a_removed_member(start_members):
+    cluster, etcd = start_members(consistency_check_interval="1s")
+
+    def is_divergence_reported():
+        return any("had diverged" in problem for problem in list_metadata_problems(cluster))
+
+    overwrite_marker(store_marker(cluster, etcd, "meta-2"))
+    wait_until(is_divergence_reported, "the report of the divergence", interval=0.5)
+    cluster.kill("meta-2")
+    cluster.run_with_config("metadata", "remove-member", "meta-2")
+    assert not is_divergence_reported()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/new-member-copies-corrupt-leader.md")
+def test_replacement_of_a_disk_does_not_spread_the_damage_of_the_leader(start_members):
+    """Two corrupt members would outvote the intact one in the next comparison."""
+    cluster, etcd = start_members(snapshot_count=20)
+    store_marker(cluster, etcd, "meta-0")
+    # A restart drops the entries before the last snapshot, so the leader must send its database to a new member.
+    kill_members(cluster, MEMBERS)
+    cluster.restart(*MEMBERS)
+    leader = wait_until(etcd.find_leader)
+    replaced = next(name for name in MEMBERS if name != leader)
+    overwrite_marker(get_data_directory(cluster, leader) / DATABASE_PATH)
+    cluster.kill(replaced)
+    replace_disk(cluster, replaced)
+    cluster.restart(replaced)
+    reply = etcd.call_until_success(replaced, "kv/range", key=encode(b"test/20"))
+    assert decode(reply["kvs"][0]["value"]) == MARKER
