@@ -1,0 +1,12 @@
+# A reclaimed lock refuses the edit of its own holder
+
+**Found by** a language model that tested the system without having written it, by reading `target_locks.cc`.
+
+**Symptom.** A process holds `flock` on a file through a recovery. Each edit of that file that it starts afterwards fails with "another process has a write lock", also after the 20 s without new locks.
+The file is unchanged, and the save is dropped. After a plain restart of etcd the edit succeeds.
+
+**Cause.** `TargetLocks::make_condition` takes each lock key that is newer than the caller's `grant_sequence` for another holder's. `reclaim_locks` creates a new key, and the grant keeps its old sequence.
+
+**Status.** Open. To avoid it, lock the file again after a recovery.
+
+**Test.** `test_holder_of_a_reclaimed_lock_edits_its_file` in `test_edits_beside_rollbacks.py`.
