@@ -1,19 +1,19 @@
 .PHONY: build-previous-release test-upgrade
 
-PREVIOUS_RELEASE := 00aa320
-PREVIOUS_RELEASE_DIRECTORY := $(abspath $(BUILD))/release-$(PREVIOUS_RELEASE)
-PREVIOUS_BINARY ?= $(PREVIOUS_RELEASE_DIRECTORY)/build/bin/sparsefs
+# Releases 0.4.0 and 0.5.0.
+PREVIOUS_BINARY ?= $(abspath $(BUILD))/release-00aa320/build/bin/sparsefs
+RELEASE_5_BINARY ?= $(abspath $(BUILD))/release-e33fd429/build/bin/sparsefs
 
-# Builds the last release from the git history, with the current toolchain.
-build-previous-release: $(PREVIOUS_BINARY)
+# Builds the releases from the git history, with the current toolchain.
+build-previous-release: $(PREVIOUS_BINARY) $(RELEASE_5_BINARY)
 
-$(PREVIOUS_RELEASE_DIRECTORY)/build/bin/sparsefs: | $(DEVELOPMENT_STAMP)
-	mkdir -p $(PREVIOUS_RELEASE_DIRECTORY)
-	git archive --output $(PREVIOUS_RELEASE_DIRECTORY).tar $(PREVIOUS_RELEASE)
-	tar --extract --file $(PREVIOUS_RELEASE_DIRECTORY).tar --directory $(PREVIOUS_RELEASE_DIRECTORY)
-	ln -sfn $(realpath $(ENV)) $(PREVIOUS_RELEASE_DIRECTORY)/.env
-	$(MAKE) -C $(PREVIOUS_RELEASE_DIRECTORY) build BUILD=build TARGET=sparsefs SANITIZE=
+$(abspath $(BUILD))/release-%/build/bin/sparsefs: | $(DEVELOPMENT_STAMP)
+	mkdir -p $(BUILD)/release-$*
+	git archive --output $(BUILD)/release-$*.tar $*
+	tar --extract --file $(BUILD)/release-$*.tar --directory $(BUILD)/release-$*
+	ln -sfn $(realpath $(ENV)) $(BUILD)/release-$*/.env
+	$(MAKE) -C $(BUILD)/release-$* build BUILD=build TARGET=sparsefs SANITIZE=
 
 test-upgrade: build-previous-release
-	SPARSEFS_PREVIOUS_BINARY=$(PREVIOUS_BINARY) $(MAKE) test-integration \
-	  PYTEST_ARGUMENTS='tests/integration/maintenance/test_upgrade.py $(PYTEST_ARGUMENTS)'
+	SPARSEFS_PREVIOUS_BINARY=$(PREVIOUS_BINARY) SPARSEFS_RELEASE_5_BINARY=$(RELEASE_5_BINARY) $(MAKE) test-integration \
+	  PYTEST_ARGUMENTS='$(patsubst %,tests/integration/maintenance/test_%.py,upgrade release_handover) $(PYTEST_ARGUMENTS)'

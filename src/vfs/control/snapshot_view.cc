@@ -72,10 +72,9 @@ Result<Inode> SnapshotView::lookup_entry(KernelInodeKind kind, const Inode& dire
   }
   const auto get_top_directory = [&](const metadata::ImageRoot& root) -> Result<Inode> {
     const auto tree = TRY(manager_->load_tree(root, contexts));
-    const InodeId top_id = metadata::get_snapshot_directory_id(root);
     const bool is_detached = kind == KernelInodeKind::kDetachedSnapshotsDirectory;
-    const uint64_t view = directory.id == top_id && !is_detached ? 0 : 2 * directory.id + (is_detached ? 1 : 0);
-    return make_entry_inode(TRY(tree->get_inode(top_id)), root.sequence, view);
+    const uint64_t view = 2 * directory.id + (is_detached ? 1 : 0);
+    return make_entry_inode(TRY(tree->get_inode(metadata::get_snapshot_directory_id(root))), root.sequence, view);
   };
   const CallContext context = contexts.make_context();
   if (kind == KernelInodeKind::kSnapshotsDirectory) {

@@ -125,9 +125,13 @@ SavedNodeIndex NodeIndex::export_state(ObjectTables& tables) const {
   SavedNodeIndex saved{.next_node_id = next_node_id_,
                        .nodes = tables.nodes.add_objects(nodes_ | std::views::values),
                        .names = names_.export_state(tables)};
-  // import_state() computes each key from its node, so the saved keys need only differ.
+  // A saved key has no view, so each further view gets one that no lookup uses. import_state() computes the keys again.
   for (const auto& [key, node] : current_nodes_) {
-    saved.current_nodes[{node->get_kind(), std::get<1>(key), node->get_id()}] = tables.nodes.add_object(node);
+    const auto& [kind, inode_id, sequence, view] = key;
+    const ObjectIndex index = tables.nodes.add_object(node);
+    if (!saved.current_nodes.try_emplace({kind, inode_id, sequence}, index).second) {
+      saved.current_nodes[{kind, 0, node->get_id()}] = index;
+    }
   }
   return saved;
 }

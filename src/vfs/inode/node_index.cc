@@ -23,6 +23,13 @@ KernelInodePointer NodeIndex::find_node(KernelInodeId id) const {
 
 KernelInodePointer NodeIndex::get_or_create_node(KernelInodeKind kind, const Inode& inode) {
   KernelInodePointer& node = current_nodes_[make_key(kind, inode)];
+  // A snapshot's directory that release 0.5.0 has handed over has no view, and takes that of its next lookup.
+  if (!node && kind == KernelInodeKind::kSnapshotEntry && S_ISDIR(inode.mode)) {
+    if (auto inherited = current_nodes_.extract({kind, inode.id, inode.head.sequence, 0})) {
+      node = std::move(inherited.mapped());
+      access_state(*node).inode.device = inode.device;
+    }
+  }
   if (!node) node = create_node(kind, inode);
   return node;
 }
