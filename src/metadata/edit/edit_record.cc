@@ -133,6 +133,25 @@ Result<Edit> set_edit_result(etcd::KeyValueStore& etcd, InodeId id, InodeId resu
   return update_edit(etcd, id, update, context);
 }
 
+Result<etcd::Compare> require_edit_result(etcd::KeyValueStore& etcd, const Edit& edit, const CallContext& context) {
+  const auto key = TRY(etcd.get(format_record_key(edit.id), context));
+  if (!key) return make_ended_error(edit.id);
+  if (TRY(decode_edit(*key)).result_id != edit.result_id) {
+    return make_error(ErrorCode::kStale, "{} has another result than {}", format_edit_name(edit.id), edit.result_id);
+  }
+  return etcd::require_mod_revision(key->key, key->mod_revision);
+}
+
+Result<Edit> clear_edit_result(etcd::KeyValueStore& etcd, Edit edit, const CallContext& context) {
+  const etcd::Compare has_result = TRY(require_edit_result(etcd, edit, context));
+  const auto entry = TRY(etcd.get(keys::format_entry(make_result_name(edit.id, edit.result_id)), context));
+  if (!entry || TRY(decode_entry(*entry)).id != edit.result_id) return edit;
+  edit.result_id = 0;
+  TRY(etcd.execute({{has_result, etcd::require_mod_revision(entry->key, entry->mod_revision)}, {make_edit_put(edit)}},
+                   context));
+  return read_edit(etcd, edit.id, context);
+}
+
 Result<bool> end_edit(etcd::KeyValueStore& etcd, const Edit& edit, std::vector<etcd::Compare> conditions,
                       const CallContext& context) {
   const etcd::Transaction transaction{

@@ -24,7 +24,7 @@ struct Edit {
   uint64_t part_count = 0;  // 0 for a merge of clones.
   Origin base;              // What had the target's name at the start, or 0. A directory has no sequence.
   std::string tree_hash;    // Of that directory.
-  // A finished clone of the working copy, which a rename publishes. Set once, and 0 if a commit publishes the edit.
+  // A finished clone of the working copy, which a rename publishes. 0 if a commit publishes the edit.
   InodeId result_id = 0;
 
   InodeId get_lease_id() const { return id + 1; }
@@ -47,6 +47,10 @@ Result<Edit> decode_edit(const etcd::KeyValue& key);
 Result<Edit> start_edit(etcd::KeyValueStore& etcd, const Edit& edit, const CallContext& context);
 // Stores `result_id`, unless the record has one. Returns the record.
 Result<Edit> set_edit_result(etcd::KeyValueStore& etcd, InodeId id, InodeId result_id, const CallContext& context);
+// Returns a condition that the record still has `edit.result_id`. Fails with kStale if it has not.
+Result<etcd::Compare> require_edit_result(etcd::KeyValueStore& etcd, const Edit& edit, const CallContext& context);
+// Lets the edit have another result, unless `edit.result_id` has been published. Returns the record.
+Result<Edit> clear_edit_result(etcd::KeyValueStore& etcd, Edit edit, const CallContext& context);
 // Removes the lease if `conditions` hold, and returns whether they did. Nothing can be published after that.
 Result<bool> end_edit(etcd::KeyValueStore& etcd, const Edit& edit, std::vector<etcd::Compare> conditions,
                       const CallContext& context);

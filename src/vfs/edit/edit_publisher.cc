@@ -211,6 +211,7 @@ Result<PathConditions> rename_result(const EditCall& call, const std::optional<I
     if (has_error_code(path, ErrorCode::kConflict)) return make_error(ErrorCode::kStale, "the path has changed");
     std::vector<etcd::Compare> conditions = TRY(path).conditions;
     conditions.push_back(etcd::require_present(edit.get_lease_key()));
+    conditions.push_back(TRY(metadata::require_edit_result(call.etcd, edit, context)));
     return conditions;
   };
   const auto change = TRY(call.mount.name_locks.begin_change({edit.target}, context));
@@ -232,27 +233,17 @@ Result<PathConditions> rename_result(const EditCall& call, const std::optional<I
   return make_changed_error(call);
 }
 
-// With `replaces_head`, the commit follows the name to each file that is renamed over `id` meanwhile.
-Result<PathConditions> commit_to_target(const EditCall& call, std::span<const Part> parts, InodeId id) {
-  for (const CallContext context = call.make_context();;) {
-    Result<PathConditions> path = commit_parts(call, parts, call.edit.target, id);
-    if (!has_error_code(path, ErrorCode::kConflict) || !call.edit.replaces_head || context.is_expired()) return path;
-    const Inode target = TRY(call.find_inode(call.edit.target)).value_or(Inode());
-    if (!S_ISREG(target.mode) || std::exchange(id, target.id) == target.id) return path;
-  }
-}
-
 // Returns the conditions that the publication had.
-Result<PathConditions> publish_parts(EditCall& call, std::span<const Part> parts) {
+Result<PathConditions> publish_to_target(EditCall& call, std::span<const Part> parts,
+                                         const std::optional<Inode>& target) {
   metadata::Edit& edit = call.edit;
-  const std::optional<Inode> target = TRY(call.find_inode(edit.target));
   if (!edit.replaces_head && target.value_or(Inode()).id != edit.base.inode_id) return make_changed_error(call);
   const Inode parent = TRY(call.check_target(target));
   if (target && S_ISDIR(target->mode) != parts.front().is_directory) {
     return make_error(ErrorCode::kInvalidArgument, "only one of {} and its working copy is a directory",
                       quote_name(edit.target.name));
   }
-  if (target && S_ISREG(target->mode) && edit.result_id == 0) return commit_to_target(call, parts, target->id);
+  if (target && S_ISREG(target->mode) && edit.result_id == 0) return commit_parts(call, parts, edit.target, target->id);
   if (target && S_ISREG(target->mode)) return make_changed_error(call);
   InodeId created_id = 0;
   if (edit.result_id == 0) {
@@ -260,6 +251,22 @@ Result<PathConditions> publish_parts(EditCall& call, std::span<const Part> parts
     edit = TRY(metadata::set_edit_result(call.etcd, edit.id, created_id, call.make_context()));
   }
   return rename_result(call, target, /*is_first_call=*/edit.result_id == created_id);
+}
+
+// With `replaces_head`, this starts again whenever another inode takes the name meanwhile. That needs a new result,
+// because each continues the histories of the tree that it is to replace.
+Result<PathConditions> publish_parts(EditCall& call, std::span<const Part> parts) {
+  metadata::Edit& edit = call.edit;
+  std::optional<Inode> target = TRY(call.find_inode(edit.target));
+  for (const CallContext context = call.make_context();;) {
+    Result<PathConditions> path = publish_to_target(call, parts, target);
+    if (!has_error_code(path, ErrorCode::kConflict) || !edit.replaces_head || context.is_expired()) return path;
+    const InodeId previous_id = target.value_or(Inode()).id;
+    target = TRY(call.find_inode(edit.target));
+    if (target.value_or(Inode()).id == previous_id) return path;
+    if (edit.result_id != 0) edit = TRY(metadata::clear_edit_result(call.etcd, edit, call.make_context()));
+    if (edit.result_id != 0) return path;
+  }
 }
 
 // An error must show that the outcome is unknown, because the target has changed.

@@ -91,6 +91,8 @@ class PartCommitter {
         .author = call_.author,
         .guarded_name = name_};
     TRY(merge_parts(origin, is_base, request));
+    // A restore since the start may have hidden a writer, by the deletion of its pin.
+    TRY(metadata::check_edit_is_live(call_.etcd, edit_, call_.make_context()));
     PathConditions path = is_target ? TRY(check_target_path(call_)) : PathConditions();
     if (is_target) {
       etcd::Transaction extension{path.conditions};

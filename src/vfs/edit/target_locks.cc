@@ -1,6 +1,8 @@
 #include "vfs/edit/target_locks.h"
 
 #include "metadata/locks/guard_lock_selection.h"
+#include "metadata/locks/lock_keys.h"
+#include "metadata/locks/lock_reaper.h"
 #include "metadata/locks/lock_table.h"
 #include "metadata/records.h"
 #include "net/retry.h"
@@ -40,7 +42,22 @@ Status TargetLocks::check_no_other_holder() const {
                     metadata::quote_name(call_.edit.target.name));
 }
 
+// No other reaper may be running to end the period.
+Status TargetLocks::wait_for_reclaimed_locks() const {
+  metadata::LockReaper reaper(call_.etcd, call_.services.clock);
+  const CallContext context = call_.make_context();
+  while (TRY(call_.etcd.get(metadata::keys::kLockGracePeriod, call_.make_context()))) {
+    if (context.is_expired()) {
+      return make_error(ErrorCode::kIo, "hosts are still reclaiming their locks after a metadata restore");
+    }
+    TRY(reaper.run_pass(call_.make_context()));
+    call_.services.clock.sleep_for(metadata::LockReaper::kPassInterval, context.stop_token);
+  }
+  return {};
+}
+
 Status TargetLocks::wait_for_other_holders() const {
+  TRY(wait_for_reclaimed_locks());
   const CallContext limit = call_.make_context().with_timeout(kReleaseTimeout);
   for (net::Backoff backoff;;) {
     Status status = check_no_other_holder();

@@ -12,7 +12,7 @@ class TargetLocks {
 
   // Fails with kConflict while anyone else has a write lock on the file.
   Status check_no_other_holder() const;
-  // The same after a wait, because the release of a lock can follow the return of its close.
+  // The same after a wait, because the release of a lock can follow the return of its close, and its reclaim a restore.
   Status wait_for_other_holders() const;
   // That check, for the commit.
   etcd::Compare make_condition() const;
@@ -22,6 +22,9 @@ class TargetLocks {
   void update_locked_file() const;
 
  private:
+  // A metadata restore deletes every lock, and hosts take theirs again during a grace period.
+  Status wait_for_reclaimed_locks() const;
+
   const EditCall& call_;
   const InodeId id_;
   const std::vector<metadata::GuardLock> held_locks_;

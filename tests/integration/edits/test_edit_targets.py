@@ -9,8 +9,16 @@ import threading
 import pytest
 
 import sparsefs
-from harness.etcd_protocol import is_commit_transaction
-from support.edits import PausedEdit, list_written_keys, patch_bytes, read_tree, write_at, write_tree
+from support.edits import (
+    PausedEdit,
+    is_publication,
+    list_written_keys,
+    patch_bytes,
+    read_tree,
+    run_before_update,
+    write_at,
+    write_tree,
+)
 from support.file_model import MIB, TIMEOUT_SECONDS, BackgroundCall
 from support.interceptors import GRPC_PERMISSION_DENIED, use_intercepted_mount
 from support.jobs import Job
@@ -46,28 +54,6 @@ def save(request, testbed):
 def replace_file(path, contents):
     path.with_suffix(".tmp").write_bytes(contents)
     path.with_suffix(".tmp").replace(path)
-
-
-@contextlib.contextmanager
-def run_before_update(interceptor, is_update, function):
-    """Calls `function` once, before etcd gets the first request that `is_update` accepts."""
-    called_event = threading.Event()
-
-    def intercept(body, forward):
-        if not called_event.is_set() and is_update(body):
-            called_event.set()
-            function()
-        return forward()
-
-    with interceptor.use_rule(intercept):
-        yield
-    assert called_event.is_set()
-
-
-def is_publication(body):
-    keys = list_written_keys(body)
-    is_rename = any(b"/result-" in key for key in keys) and any(key.endswith(b"/model") for key in keys)
-    return is_rename or is_commit_transaction(json.loads(body or b"{}"))
 
 
 @pytest.mark.parametrize("arguments", [("model",), (".", "model"), ("../step/model",)], ids=str)

@@ -1,17 +1,17 @@
 """An edit or a merge that may lack a write fails, and so does a write that comes too late for it."""
 
 import errno
+import json
 import os
 import signal
 import subprocess
 import sys
-import threading
 
 import pytest
 
 import sparsefs
 from harness.cluster import wait_until
-from support.edits import PausedEdit, list_written_keys, read_tree, run_edit, write_at, write_tree
+from support.edits import PausedEdit, is_publication, read_tree, run_before_update, run_edit, write_at, write_tree
 from support.file_model import MIB, TIMEOUT_SECONDS, expect_errno, get_errno
 from support.interceptors import use_intercepted_mount
 from support.jobs import Job
@@ -71,23 +71,17 @@ def test_edit_that_is_collected_during_its_publication_fails(testbed):
     edit = PausedEdit(testbed, testbed.local / "model")
     edit.path.write_bytes(b"new")
     edit_directory = edit.get_path_on(testbed.local, testbed.remote).parents[1]
-    collected_event = threading.Event()
 
-    def collect_before_rename(body, forward):
-        keys = list_written_keys(body)
-        is_rename = any(b"/result-" in key for key in keys) and any(key.endswith(b"/model") for key in keys)
-        if is_rename and not collected_event.is_set():
-            collected_event.set()
-            # The fencing of the host ends the edit in the same way.
-            with sparsefs._protocol.open_handle(edit_directory / "lease") as lease:
-                edit_id = int(edit_directory.name.removeprefix("edit-"), 16)
-                sparsefs._protocol.send_query(lease, {"command": "edit", "action": "end", "edit": edit_id}, "lease")
-            testbed.cluster.run_with_config("gc")
-        return forward()
+    def collect_edit():
+        """The fencing of the host ends the edit in the same way."""
+        with sparsefs._protocol.open_handle(edit_directory / "lease") as lease:
+            edit_id = int(edit_directory.name.removeprefix("edit-"), 16)
+            sparsefs._protocol.send_query(lease, {"command": "edit", "action": "end", "edit": edit_id}, "lease")
+        testbed.cluster.run_with_config("gc")
 
-    with interceptor.use_rule(collect_before_rename):
+    with run_before_update(interceptor, is_publication, collect_edit):
         assert edit.finish() == 1
-    assert collected_event.is_set() and read_tree(testbed.cold.directory) == {}
+    assert read_tree(testbed.cold.directory) == {}
 
 
 @pytest.mark.parametrize("files", [{}, {"target": b"old"}, {"target/shard": b"old"}], ids=["new", "file", "directory"])
@@ -172,3 +166,16 @@ def test_warning_signal_reaches_the_command_and_its_save_is_published(testbed, s
         process.send_signal(signal_number)
         assert process.wait(TIMEOUT_SECONDS) == 0
     testbed.assert_head(b"last")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a link merges the policy of the working copy")
+def test_hard_link_into_an_edit_leaves_the_policy_of_the_file(testbed):
+    testbed.cluster.run("policy", "set", testbed.local.directory, "commit=fsync")
+    with (testbed.local / "model").open("wb") as file:
+        os.fsync(file)
+    with sparsefs.edit(testbed.local / "next") as copy:
+        copy.mkdir()
+        os.link(testbed.local / "model", copy / "temporary")
+        (copy / "temporary").rename(copy / "model")
+        policy = json.loads(testbed.cluster.run("policy", "show", testbed.remote / "model", "--json").stdout)
+    assert policy["commit"] == "fsync"

@@ -1,12 +1,15 @@
 """Runs `sparsefs edit` and `merge`, and inspects what they leave."""
 
 import base64
+import contextlib
 import json
 import os
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
+from harness.etcd_protocol import is_commit_transaction
 from support.file_model import TIMEOUT_SECONDS
 
 PACKAGE_DIRECTORY = Path(__file__).parents[3] / "python"
@@ -57,6 +60,29 @@ def list_written_keys(body):
             yield from visit(operation.get("request_txn", {}))
 
     return list(visit(json.loads(body or b"{}")))
+
+
+@contextlib.contextmanager
+def run_before_update(interceptor, is_update, function):
+    """Calls `function` once, before etcd gets the first request that `is_update` accepts."""
+    called_event = threading.Event()
+
+    def intercept(body, forward):
+        if not called_event.is_set() and is_update(body):
+            called_event.set()
+            function()
+        return forward()
+
+    with interceptor.use_rule(intercept):
+        yield
+    assert called_event.is_set()
+
+
+def is_publication(body):
+    """Whether an etcd transaction is a commit, or renames the result of an edit to `model`."""
+    keys = list_written_keys(body)
+    is_rename = any(b"/result-" in key for key in keys) and any(key.endswith(b"/model") for key in keys)
+    return is_rename or is_commit_transaction(json.loads(body or b"{}"))
 
 
 class PausedEdit:
