@@ -71,7 +71,7 @@ class PartCommitter {
     TRY(pin_parts());
     const metadata::Origin origin =
         edit_.part_count == 0 ? TRY(find_common_origin(call_, parts_, sources_, id)) : edit_.base;
-    const TargetLocks locks(call_, id);
+    TargetLocks locks(call_, id);
     if (is_target) TRY(locks.wait_for_other_holders());
     // The head is pinned last, because compaction may replace it until then at no cost.
     Result<PinnedInode> head = session_.pin_head(id, {&name_, 1}, call_.make_context());

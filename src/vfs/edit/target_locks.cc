@@ -7,6 +7,7 @@
 #include "metadata/records.h"
 #include "net/retry.h"
 #include "vfs/locks/file_locks.h"
+#include "vfs/process/ancestors.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -23,15 +24,15 @@ std::vector<metadata::GuardLock> list_caller_locks(const EditCall& call, InodeId
 }  // namespace
 
 TargetLocks::TargetLocks(const EditCall& call, InodeId id)
-    : call_(call), id_(id), held_locks_(list_caller_locks(call, id)) {}
+    : call_(call), id_(id), held_locks_(list_caller_locks(call, id)) {
+  for (const metadata::GuardLock& lock : held_locks_) {
+    if (lock.inode_id == id_) own_key_sequence_ = std::max(own_key_sequence_, lock.grant_sequence);
+  }
+}
 
 etcd::Compare TargetLocks::make_condition() const {
   const std::string prefix = metadata::format_kind_prefix(id_, metadata::LockKind::kExclusive);
-  etcd::Sequence grant_sequence = 0;
-  for (const metadata::GuardLock& lock : held_locks_) {
-    if (lock.inode_id == id_) grant_sequence = std::max(grant_sequence, lock.grant_sequence);
-  }
-  etcd::Compare condition = etcd::require_unchanged_since(prefix, grant_sequence);
+  etcd::Compare condition = etcd::require_unchanged_since(prefix, own_key_sequence_);
   condition.range_end = etcd::get_prefix_end(prefix);
   return condition;
 }
@@ -56,8 +57,32 @@ Status TargetLocks::wait_for_reclaimed_locks() const {
   return {};
 }
 
-Status TargetLocks::wait_for_other_holders() const {
+// The caller's grant may also be a lost one, whose lock another process of this host has had since.
+Status TargetLocks::find_own_reclaimed_key() {
+  const auto has_present_grant = [&](ProcessId process_id) {
+    const auto lock = call_.mount.file_locks.get_guard_locks().find_process_lock(id_, process_id);
+    return lock && lock->grant_sequence == own_key_sequence_;
+  };
+  std::set<std::string> reclaimed_keys;
+  call_.services.cluster_locks.visit_state([&](const metadata::ClusterLockState& state) {
+    for (const auto& [key, lock] : state.held_locks) {
+      if (lock.inode_id == id_ && lock.reclaimed_key) reclaimed_keys.insert(lock.reclaimed_key->get_key());
+    }
+  });
+  if (reclaimed_keys.empty() ||
+      std::ranges::none_of(list_process_and_ancestors(call_.services.processes, call_.caller.thread_id),
+                           has_present_grant)) {
+    return {};
+  }
+  const etcd::Get get = etcd::make_prefix_get(metadata::format_kind_prefix(id_, metadata::LockKind::kExclusive));
+  const auto keys = TRY(call_.etcd.execute({.on_success = {get}}, call_.make_context())).results.at(0);
+  if (keys.size() == 1 && reclaimed_keys.contains(keys.front().key)) own_key_sequence_ = keys.front().mod_revision;
+  return {};
+}
+
+Status TargetLocks::wait_for_other_holders() {
   TRY(wait_for_reclaimed_locks());
+  TRY(find_own_reclaimed_key());
   const CallContext limit = call_.make_context().with_timeout(kReleaseTimeout);
   for (net::Backoff backoff;;) {
     Status status = check_no_other_holder();

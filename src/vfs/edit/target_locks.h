@@ -13,7 +13,7 @@ class TargetLocks {
   // Fails with kConflict while anyone else has a write lock on the file.
   Status check_no_other_holder() const;
   // The same after a wait, because the release of a lock can follow the return of its close, and its reclaim a restore.
-  Status wait_for_other_holders() const;
+  Status wait_for_other_holders();
   // That check, for the commit.
   etcd::Compare make_condition() const;
   // The caller's locks on other files, for its commit over `head`.
@@ -24,10 +24,12 @@ class TargetLocks {
  private:
   // A metadata restore deletes every lock, and hosts take theirs again during a grace period.
   Status wait_for_reclaimed_locks() const;
+  Status find_own_reclaimed_key();
 
   const EditCall& call_;
   const InodeId id_;
   const std::vector<metadata::GuardLock> held_locks_;
+  etcd::Sequence own_key_sequence_ = 0;  // Of the caller's lock on the file.
 };
 
 }  // namespace sparsefs::vfs

@@ -47,3 +47,4 @@ def test_edit_waits_until_the_holder_of_a_lock_has_reclaimed_it(testbed):
                 edit.process.wait(2)
         assert edit.wait_for_exit() == 1 and "write lock" in edit.error
     testbed.assert_history(base)
+    assert PausedEdit(testbed, testbed.local / "model").finish() == 0

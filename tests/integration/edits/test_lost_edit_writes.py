@@ -179,3 +179,12 @@ def test_hard_link_into_an_edit_leaves_the_policy_of_the_file(testbed):
         (copy / "temporary").rename(copy / "model")
         policy = json.loads(testbed.cluster.run("policy", "show", testbed.remote / "model", "--json").stdout)
     assert policy["commit"] == "fsync"
+
+
+def test_finished_working_copy_with_hard_links_is_collected(testbed):
+    with sparsefs.edit(testbed.local / "tree") as copy:
+        write_tree(copy, {"nested/shard": b"new"})
+        os.link(copy / "nested/shard", copy / "link")
+    remote_edit = testbed.remote.mountpoint / copy.parents[1].relative_to(testbed.local.mountpoint)
+    testbed.cluster.run_with_config("gc")
+    assert get_errno(os.open, remote_edit, os.O_PATH) == errno.ENOENT
