@@ -1,4 +1,4 @@
-# A reclaimed lock refuses the edit of its own holder
+# A reclaimed lock refuses the edit of its own holder (fixed)
 
 **Found by** a language model that tested the system without having written it, by reading `target_locks.cc`.
 
@@ -7,6 +7,6 @@ The file is unchanged, and the save is dropped. After a plain restart of etcd th
 
 **Cause.** `TargetLocks::make_condition` takes each lock key that is newer than the caller's `grant_sequence` for another holder's. `reclaim_locks` creates a new key, and the grant keeps its old sequence.
 
-**Status.** Open. To avoid it, lock the file again after a recovery.
+**Fix.** If the caller has the present grant, and the file's only write lock is a key that this host has reclaimed, the commit accepts that key. It costs one read in that case.
 
 **Test.** `test_holder_of_a_reclaimed_lock_edits_its_file` in `test_edits_beside_rollbacks.py`.

@@ -1,4 +1,4 @@
-# A recovery during the publication of a file lets the edit publish half of a save
+# A recovery during the publication of a file lets the edit publish half of a save (fixed)
 
 **Found by** a language model that tested the system without having written it, by reading `write_settler.cc`.
 
@@ -11,6 +11,6 @@ With a live second host this happened in 5 of 7 runs, and with a crashed one in 
 until the other host has registered again, and takes the file for closed. No fencing has recorded a lost write, and the commit is conditional only on the lease, which the recovery keeps.
 A directory or a new name is checked again in `rename_result`. A merge uses the same wait.
 
-**Status.** Open. To avoid it, let the command wait until every worker has closed the file without an error.
+**Fix.** The commit checks for a restore again, after that wait and after it has pinned the parts. It costs two reads.
 
 **Test.** `test_recovery_during_the_wait_for_a_crashed_writer_fails_the_edit` in `test_edits_beside_rollbacks.py`.

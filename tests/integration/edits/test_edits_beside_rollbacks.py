@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import json
 import os
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -78,7 +79,6 @@ def test_collection_of_an_edit_keeps_the_tree_that_a_rollback_has_restored(priva
     assert read_tree(private_testbed.remote / "tree") == OLD_FILES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an absent result counts as a published one")
 def test_edit_fails_if_a_rollback_removes_its_result_before_the_exchange(private_testbed):
     cluster = private_testbed.cluster
     interceptor = start_interceptor(private_testbed)
@@ -93,7 +93,6 @@ def test_edit_fails_if_a_rollback_removes_its_result_before_the_exchange(private
     assert (edit.result().returncode, read_tree(private_testbed.remote / "tree")) == (1, OLD_FILES)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore deletes the reader keys of other hosts")
 def test_recovery_during_the_wait_for_a_crashed_writer_fails_the_edit(private_testbed):
     cluster = private_testbed.cluster
     interceptor = start_interceptor(private_testbed)
@@ -120,7 +119,6 @@ def recover_from_lost_etcd(cluster):
     restore_metadata(cluster, "--from-store")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a publication ignores the grace period of locks")
 def test_edit_fails_beside_a_lock_that_its_host_has_not_yet_reclaimed(private_testbed):
     cluster = private_testbed.cluster
     interceptor = start_interceptor(private_testbed)
@@ -130,11 +128,14 @@ def test_edit_fails_beside_a_lock_that_its_host_has_not_yet_reclaimed(private_te
         fcntl.flock(holder, fcntl.LOCK_EX)
         with interceptor.use_rule(lambda body, forward: None):
             recover_from_lost_etcd(cluster)
-            result = cluster.run("edit", private_testbed.local / "model", "--", "true", check=False)
-    assert result.returncode == 1
+            edit = PausedEdit(private_testbed, private_testbed.local / "model")
+            edit.end_command()
+            # A host that stays unreachable for the whole grace period loses its lock.
+            with pytest.raises(subprocess.TimeoutExpired):
+                edit.process.wait(2)
+        assert edit.wait_for_exit() == 1 and "write lock" in edit.error
 
 
-@pytest.mark.xfail(strict=True, raises=sparsefs.ConflictError, reason="the reclaimed key is newer than the grant")
 def test_holder_of_a_reclaimed_lock_edits_its_file(private_testbed):
     path = private_testbed.local / "model"
     path.write_bytes(b"old")

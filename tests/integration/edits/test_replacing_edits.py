@@ -1,4 +1,4 @@
-"""`sparsefs edit --replace` beside other saves."""
+"""Edits and queries beside saves that replace their file."""
 
 import pytest
 
@@ -23,6 +23,27 @@ def test_replacing_edit_wins_over_an_edit_directly_before_its_publication(testbe
         assert edit.finish() == 0, edit.error
     testbed.cluster.run_with_config("gc")
     testbed.assert_history(*files.values(), b"other", b"new", name=name)
+
+
+@pytest.mark.parametrize("query", ["start_from", "diff"])
+def test_query_follows_a_rename_over_its_file(testbed, monkeypatch, query):
+    for contents in b"first", b"other":
+        (testbed.remote / "model").write_bytes(contents)
+    exchange_messages = sparsefs._protocol._exchange_messages
+
+    def replace_and_exchange(descriptor, request, path):
+        if query in request.values():
+            monkeypatch.undo()
+            (testbed.remote / "next").write_bytes(b"new")
+            (testbed.remote / "next").replace(testbed.remote / "model")
+        return exchange_messages(descriptor, request, path)
+
+    monkeypatch.setattr(sparsefs._protocol, "_exchange_messages", replace_and_exchange)
+    if query == "diff":
+        assert sparsefs.diff(testbed.local / "model") == [(0, 5)]
+    else:
+        sparsefs.clone(testbed.local / "model", testbed.local / "clone")
+        testbed.assert_head(b"new", "clone")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the commit records the present head as its base")
