@@ -63,7 +63,6 @@ class KeyValueStore {
   Status scan(const std::string& prefix, Sequence revision, const std::function<Status(const KeyValue&)>& visitor,
               const CallContext& context);
 
- private:
   // Sequences up to this one are from before the last restore, as of the last transaction.
   virtual Sequence get_sequence_offset() = 0;
 };

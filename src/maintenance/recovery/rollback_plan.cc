@@ -1,23 +1,19 @@
 #include "maintenance/recovery/rollback_plan.h"
 
-#include <map>
 #include <ranges>
 
 #include "etcd/log_record.h"
 #include "maintenance/backup/metadata_image.h"
 #include "maintenance/recovery/salvage.h"
 #include "metadata/format_version.h"
-#include "metadata/history/unsynced_writes.h"
+#include "metadata/history/rollback_marks.h"
 #include "metadata/keys.h"
-#include "metadata/records.h"
 
 namespace sparsefs::maintenance {
 namespace {
 
 namespace keys = metadata::keys;
-using metadata::CommitRecord;
 using metadata::ImageRoot;
-using metadata::InodeId;
 
 bool describes_store(const etcd::Put& key) { return key.key.starts_with(keys::kStore); }
 
@@ -36,41 +32,6 @@ Result<ImageRoot> store_preserved_backup(store::ChunkStore& store, std::span<con
   }
   root.image = TRY(writer.finish_image());
   return root;
-}
-
-Result<std::map<InodeId, CommitRecord>> decode_heads(std::span<const etcd::Put> durable_keys) {
-  std::map<InodeId, CommitRecord> heads;
-  for (const etcd::Put& key : durable_keys) {
-    if (!key.key.starts_with(keys::kInodes) || !keys::is_head_or_history_entry(key.key)) continue;
-    heads.emplace(TRY(keys::parse_number(key.key, keys::kInodes)), TRY(metadata::decode_commit({key.key, key.value})));
-  }
-  return heads;
-}
-
-// A job that has closed a file no longer learns that its commit was undone, and would rename the older contents into
-// place. These keys make the next rename or link of each such file fail.
-Result<std::vector<etcd::Put>> mark_undone_commits(std::span<const etcd::Put> present,
-                                                   std::span<const etcd::Put> restored) {
-  const std::map<InodeId, CommitRecord> present_heads = TRY(decode_heads(present));
-  std::map<InodeId, CommitRecord> restored_heads = TRY(decode_heads(restored));
-  std::vector<etcd::Put> marks;
-  for (const etcd::Put& key : restored) {
-    if (!key.key.starts_with(keys::kEntries)) continue;
-    const InodeId id = TRY(metadata::decode_entry({key.key, key.value})).id;
-    const auto restored_head = restored_heads.extract(id);
-    const auto present_head = present_heads.find(id);
-    if (!restored_head || present_head == present_heads.end()) continue;
-    const metadata::HistoryEntry& undone = present_head->second.entry;
-    const etcd::Sequence base_sequence = restored_head.mapped().entry.head.sequence;
-    if (undone.head.sequence <= base_sequence) continue;
-    marks.push_back(metadata::make_unsynced_write_put({.inode_id = id,
-                                                       .host_name = undone.host + "#rollback",
-                                                       .directory_id = TRY(keys::parse_number(key.key, keys::kEntries)),
-                                                       .base_sequence = base_sequence,
-                                                       .is_closed = true,
-                                                       .cause = metadata::UnsyncedCause::kFailedClose}));
-  }
-  return marks;
 }
 
 // Sorts `durable_keys`. Of two equal keys, the earlier one stays.
@@ -113,7 +74,8 @@ Result<RollbackPlan> plan_rollback(store::ChunkStore& store, std::vector<etcd::P
 
   std::erase_if(backup.keys, [](const etcd::Put& key) { return !etcd::is_durable_key(key.key); });
   if (!is_listed) plan.damaged_files = TRY(salvage_keys(store, backups, upload_id, backup.keys, contexts));
-  std::ranges::move(TRY(mark_undone_commits(present, backup.keys)), std::back_inserter(plan.keys));
+  std::ranges::move(TRY(metadata::make_rollback_marks(present, backup.keys, backup.sequence, upload_id)),
+                    std::back_inserter(plan.keys));
   for (etcd::Put& key : present) {
     if (describes_store(key) || !metadata::is_backup_key(key.key)) plan.keys.push_back(std::move(key));
   }

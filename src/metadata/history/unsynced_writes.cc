@@ -27,7 +27,8 @@ Result<UnsyncedWrite> decode_unsynced_write(const etcd::KeyValue& key) {
                          key.create_revision,
                          json.value("cause", UnsyncedCause::kPolicy),
                          key.mod_revision != key.create_revision,
-                         Timestamp(Duration(json.value("publication_deadline_ms", int64_t{0})))};
+                         Timestamp(Duration(json.value("publication_deadline_ms", int64_t{0}))),
+                         json.value("rollback_sequence", etcd::Sequence{0})};
   });
 }
 
@@ -63,6 +64,7 @@ etcd::Put make_unsynced_write_put(const UnsyncedWrite& write) {
   if (write.publication_deadline != Timestamp())
     value["publication_deadline_ms"] =
         std::chrono::floor<Duration>(write.publication_deadline.time_since_epoch()).count();
+  if (write.rollback_sequence != 0) value["rollback_sequence"] = write.rollback_sequence;
   return {format_file_prefix(write.inode_id) + write.host_name, value.dump()};
 }
 

@@ -32,6 +32,7 @@ struct UnsyncedWrite {
   bool was_overwritten = false;  // The key has had more than one put. Not stored.
   // Of a first save whose host will publish it at the release of its last handle: until when others wait for that.
   Timestamp publication_deadline;
+  etcd::Sequence rollback_sequence = 0;  // Of a mark (rollback_marks.h), if known.
 };
 
 bool has_unsynced_write_keys(etcd::KeyValueStore& etcd);

@@ -22,7 +22,7 @@ etcd::Get make_entries_get(InodeId directory_id) {
 
 Result<SubtreeFiles> list_subtree_files(etcd::KeyValueStore& etcd, InodeId directory_id, size_t max_entry_count,
                                         const CallContext& context) {
-  SubtreeFiles files;
+  SubtreeFiles files{.directory_ids = {directory_id}};
   std::deque<etcd::Get> gets{make_entries_get(directory_id)};
   for (size_t entry_count = 0; !gets.empty() && entry_count < max_entry_count;) {
     etcd::Transaction transaction;
@@ -36,7 +36,8 @@ Result<SubtreeFiles> list_subtree_files(etcd::KeyValueStore& etcd, InodeId direc
       entry_count += stored.size();
       for (const etcd::KeyValue& key : stored) {
         const EntryRecord entry = TRY(decode_entry(key));
-        entry.is_directory ? gets.push_back(make_entries_get(entry.id)) : void(files.ids.insert(entry.id));
+        (entry.is_directory ? files.directory_ids : files.ids).insert(entry.id);
+        if (entry.is_directory) gets.push_back(make_entries_get(entry.id));
       }
       if (stored.size() < kEntriesPerGet) continue;
       get.key = stored.back().key + '\0';

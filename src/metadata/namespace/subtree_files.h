@@ -7,7 +7,8 @@
 namespace sparsefs::metadata {
 
 struct SubtreeFiles {
-  std::set<InodeId> ids;  // Of every entry that is no directory.
+  std::set<InodeId> ids;            // Of every entry that is no directory.
+  std::set<InodeId> directory_ids;  // Includes the top one.
   bool is_complete = true;
 };
 

@@ -163,8 +163,9 @@ Result<BasePinState> BasePinTable::pin_history_entry(InodeId id, const std::stri
 
 Result<BasePinState> BasePinTable::pin_image_entry(const std::string& root_key, InodeId id, const Head& head,
                                                    const CallContext& context) {
-  const auto stored = TRY(etcd_.get(root_key, context));
-  if (stored && TRY(decode_image_root(*stored)).sequence == head.sequence) {
+  // Repeats only if the key was written meanwhile, as by a recovery.
+  while (const auto stored = TRY(etcd_.get(root_key, context))) {
+    if (TRY(decode_image_root(*stored)).sequence != head.sequence) break;
     const auto pin = TRY(writer_.create_pin(
         {BasePinRecord{id, head}, {etcd::require_mod_revision(root_key, stored->mod_revision)}}, context));
     if (pin) return make_base_state(*pin, id, head, root_key);

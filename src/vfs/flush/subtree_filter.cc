@@ -20,7 +20,11 @@ Result<std::vector<metadata::UnsyncedWrite>> SubtreeFilter::list_unsynced_writes
   std::vector<metadata::UnsyncedWrite> writes;
   if (!TRY(metadata::has_unsynced_writes(etcd, context))) return writes;
   const metadata::SubtreeFiles* files = TRY(list_files(context));
-  if (files->is_complete) return metadata::list_unsynced_writes(etcd, files->ids, context);
+  if (files->is_complete) {
+    std::set<metadata::InodeId> ids = files->directory_ids;  // They can have the mark of a rollback.
+    ids.insert(files->ids.begin(), files->ids.end());
+    return metadata::list_unsynced_writes(etcd, ids, context);
+  }
   for (metadata::UnsyncedWrite& write : TRY(metadata::list_all_unsynced_writes(etcd, context))) {
     if (TRY(contains_file(write.inode_id, write.directory_id, context))) writes.push_back(std::move(write));
   }

@@ -86,6 +86,22 @@ TEST_F(Snapshots, HoldOneInstantThoughAllFilesAreReplacedAndCollectedBeforeEachR
   EXPECT_TRUE(second_by_first.at(read_revision(find_revision(root))) == read_revision(find_revision(root, "second")));
 }
 
+TEST_F(Snapshots, KeyThatIsWrittenAgainDuringAnOpenIsNoDeletion) {
+  const ImageRoot root = unwrap(create_snapshot("best"));
+  const metadata::Head head{find_revision(root), root.sequence};
+  const etcd::KeyValue key = unwrap(etcd.get(metadata::format_image_root_key(root.name), context)).value();
+  std::atomic<bool> was_written = false;
+  etcd.set_fault_hook([&](const etcd::Transaction& transaction) {
+    if (std::ranges::contains(transaction.conditions, key.key, &etcd::Compare::key) && !was_written.exchange(true)) {
+      unwrap(etcd.execute({.on_success = {etcd::Put{key.key, key.value}}}, context));
+    }
+    return Fault::kNone;
+  });
+  EXPECT_TRUE(session->pin_image_revision(key.key, file_id, head, context).has_value());
+  etcd.set_fault_hook({});
+  EXPECT_TRUE(was_written);
+}
+
 TEST_F(Snapshots, PinSurvivesFencingAndDeletion) {
   const ImageRoot root = unwrap(create_snapshot("best"));
   const metadata::Head head{find_revision(root), root.sequence};
