@@ -19,8 +19,8 @@ Status check_rollback_mark(const Environment& environment, const Inode& inode, F
   };
   Status status = report_mark(context.with_timeout(environment.options.resolution_timeout));
   // A file without changes stays syncable during an outage of etcd, as long as the chunk store rules out a rollback.
-  if (has_error_code(status, ErrorCode::kUnavailable) &&
-      !(status = etcd.check_no_rollback(inode.head.sequence, context))) {
+  if (has_error_code(status, ErrorCode::kUnavailable)) {
+    if (etcd.check_no_rollback(inode.head.sequence, context)) return {};
     status = report_mark(context);
   }
   return convert_io_result(std::move(status));
