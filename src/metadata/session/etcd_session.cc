@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "base/context_factory.h"
 #include "base/reserved_thread.h"
 #include "metadata/history/synced_mark.h"
 #include "metadata/keys.h"
@@ -27,7 +28,7 @@ class EtcdSession final : public TransferableSession {
   EtcdSession(etcd::KeyValueStore& etcd, HostInfo host) : etcd_(etcd), registrar_(etcd, std::move(host)) {}
 
   ~EtcdSession() override {
-    if (!background_thread_.stop_task()) return;
+    if (!stop_background_work()) return;
     const auto result =
         delete_registration(etcd_, registrar_.get_registration().session_id, {}, {make_deadline(kShutdownTimeout)});
     if (!result) spdlog::warn("this host's pins stay until it is fenced: {}", result.error().message);
@@ -40,7 +41,10 @@ class EtcdSession final : public TransferableSession {
     return {};
   }
 
-  Status refresh_registration(const CallContext& context) override { return send_heartbeat(false, context); }
+  Status refresh_registration(const CallContext& context) override {
+    TRY(registrar_.send_heartbeat(context));
+    return update_pins(/*reconciles_pins=*/false, context);
+  }
 
   Status check_upload_location(const CallContext& context) override {
     pin_writer_.take_spare_upload_pin();  // It has no chunks.
@@ -53,7 +57,7 @@ class EtcdSession final : public TransferableSession {
   }
 
   SessionState suspend() override {
-    background_thread_.stop_task();
+    stop_background_work();
     return {registrar_.get_registration(), pin_writer_.get_registry(), base_pins_.list_base_pins(),
             registrar_.get_observed_revision()};
   }
@@ -76,7 +80,8 @@ class EtcdSession final : public TransferableSession {
   }
 
   void resume() override {
-    background_thread_.start_task([this](const std::stop_token& stop_token) { run_background_work(stop_token); });
+    heartbeat_thread_.start_task(std::bind_front(&EtcdSession::run_heartbeats, this));
+    pin_thread_.start_task(std::bind_front(&EtcdSession::run_pin_updates, this));
   }
 
   Result<PinnedInode> pin_head(InodeId id, std::span<const EntryName> expected_names,
@@ -183,31 +188,49 @@ class EtcdSession final : public TransferableSession {
     return commit.result;
   }
 
-  Status send_heartbeat(bool reconciles_pins, const CallContext& context) {
+  // Returns false if it was not running.
+  bool stop_background_work() {
+    heartbeat_thread_.stop_task();
+    return pin_thread_.stop_task();
+  }
+
+  Status update_pins(bool reconciles_pins, const CallContext& context) {
     const Registration registration = registrar_.get_registration();
     PinRegistry& registry = *pin_writer_.get_registry();
-    TRY(registrar_.send_heartbeat(context));
-    TRY(base_pins_.renew_invalid_pins(registrar_.get_registration(), context));
+    TRY(base_pins_.renew_invalid_pins(registration, context));
     TRY(registry.resolve_pins(etcd_, context));
     return reconciles_pins ? registry.reconcile_pins(etcd_, registration, context) : Status();
   }
 
-  void run_background_work(const std::stop_token& stop_token) {
-    uint64_t heartbeat_count = 0;
+  // This thread does nothing else, so that no backlog can get the host fenced. After a handover a heartbeat is due at
+  // once, since the registration still has the old settings.
+  void run_heartbeats(const std::stop_token& stop_token) {
+    for (bool was_healthy = true;
+         sleep_unless_stopped(std::max(next_heartbeat_, SteadyClock::now()) - SteadyClock::now(), stop_token);) {
+      next_heartbeat_ = make_deadline(registrar_.get_host().heartbeat_interval);
+      const Status status =
+          registrar_.send_heartbeat({make_deadline(kBackgroundTimeout), Priority::kCommit, stop_token});
+      if (!status && was_healthy && !stop_token.stop_requested())
+        spdlog::warn("heartbeat failed: {}", status.error().message);
+      was_healthy = status.has_value();
+      if (status) is_pin_update_due_ = true;
+    }
+  }
+
+  void run_pin_updates(const std::stop_token& stop_token) {
+    const ContextFactory contexts(kBackgroundTimeout, Priority::kCommit, stop_token);
+    uint64_t update_count = 0;
     bool was_healthy = true;
-    // After a handover a heartbeat is due at once, since the registration still has the old settings.
     do {
-      const CallContext context{make_deadline(kBackgroundTimeout), Priority::kCommit, stop_token};
-      if (SteadyClock::now() >= next_heartbeat_) {
-        next_heartbeat_ = make_deadline(registrar_.get_host().heartbeat_interval);
-        const Status status = send_heartbeat(++heartbeat_count % kHeartbeatsPerReconciliation == 0, context);
+      if (is_pin_update_due_.exchange(false)) {
+        const Status status = update_pins(++update_count % kHeartbeatsPerReconciliation == 0, contexts.make_context());
         if (!status && was_healthy && !stop_token.stop_requested())
-          spdlog::warn("heartbeat failed: {}", status.error().message);
+          spdlog::warn("cannot update this host's pins: {}", status.error().message);
         was_healthy = status.has_value();
       }
       pin_writer_.release_expired_spare();
       // After a failure the pins stay queued for the next round.
-      std::ignore = pin_writer_.get_registry()->delete_released_pins(etcd_, context);
+      std::ignore = pin_writer_.get_registry()->delete_released_pins(etcd_, contexts.make_context());
     } while (sleep_unless_stopped(kUnpinInterval, stop_token));
   }
 
@@ -216,9 +239,11 @@ class EtcdSession final : public TransferableSession {
   PinWriter pin_writer_{etcd_, registrar_};
   BasePinTable base_pins_{etcd_, pin_writer_};
   ReplacedHeadMonitor replaced_heads_;
-  Deadline next_heartbeat_;                             // Only the background thread uses it while that runs.
+  Deadline next_heartbeat_;                             // Only the heartbeat thread uses it while that runs.
   std::atomic<etcd::Sequence> confirmed_sequence_ = 0;  // The metadata log has at least the updates up to it.
-  ReservedThread background_thread_;
+  std::atomic<bool> is_pin_update_due_ = false;         // After each heartbeat.
+  ReservedThread heartbeat_thread_;
+  ReservedThread pin_thread_;
 };
 
 }  // namespace

@@ -82,6 +82,7 @@ void PinRegistry::release_waiter(std::string key) {
   released_waiters_.insert(std::move(key));
 }
 
+// A batch that has succeeded stays deleted, so a backlog of any length drains over several calls.
 Status PinRegistry::delete_released_pins(etcd::KeyValueStore& etcd, const CallContext& context) {
   std::map<std::string, InodeId> pins;
   std::set<std::string> waiters;
@@ -90,28 +91,46 @@ Status PinRegistry::delete_released_pins(etcd::KeyValueStore& etcd, const CallCo
     pins.swap(released_pins_);
     waiters.swap(released_waiters_);
   }
-  std::vector<etcd::Operation> deletions;
-  deletions.reserve(waiters.size() + 2 * pins.size());
-  for (const std::string& key : waiters) deletions.emplace_back(etcd::Delete{key});
-  for (const auto& [pin_id, inode_id] : pins) {
-    if (inode_id != 0) deletions.emplace_back(etcd::Delete{keys::format_reader(inode_id, pin_id)});
-    deletions.emplace_back(etcd::make_prefix_delete(keys::format_pin_prefix(pin_id)));
+  while (!waiters.empty() || !pins.empty()) {
+    std::vector<etcd::Operation> deletions;
+    auto waiter = waiters.begin();
+    for (; waiter != waiters.end() && deletions.size() < etcd::kMaxOperationCount; ++waiter) {
+      deletions.emplace_back(etcd::Delete{*waiter});
+    }
+    auto pin = pins.begin();
+    for (; pin != pins.end() && deletions.size() + 2 <= etcd::kMaxOperationCount; ++pin) {
+      const auto& [pin_id, inode_id] = *pin;
+      if (inode_id != 0) deletions.emplace_back(etcd::Delete{keys::format_reader(inode_id, pin_id)});
+      deletions.emplace_back(etcd::make_prefix_delete(keys::format_pin_prefix(pin_id)));
+    }
+    if (const auto result = etcd.execute({.on_success = std::move(deletions)}, context); !result) {
+      const MutexLock lock(mutex_);
+      released_pins_.merge(pins);
+      released_waiters_.merge(waiters);
+      return std::unexpected(result.error());
+    }
+    waiters.erase(waiters.begin(), waiter);
+    pins.erase(pins.begin(), pin);
   }
-  const auto result = etcd.execute_in_batches(deletions, context);
-  if (result) return {};
-  const MutexLock lock(mutex_);
-  released_pins_.merge(pins);
-  released_waiters_.merge(waiters);
-  return std::unexpected(result.error());
+  return {};
 }
 
 Status PinRegistry::resolve_pins(etcd::KeyValueStore& etcd, const CallContext& context) {
+  std::set<std::string> pin_ids;
+  {
+    const MutexLock lock(mutex_);
+    pin_ids = unresolved_pins_ | std::views::keys | std::ranges::to<std::set>();
+  }
   for (;;) {
     etcd::Transaction transaction;
     std::map<std::string, etcd::ResultHandle> stored_pins;
     {
       const MutexLock lock(mutex_);
-      for (const auto& [pin_id, pin] : unresolved_pins_ | std::views::take(etcd::kMaxOperationCount)) {
+      for (auto next_id = pin_ids.begin(); next_id != pin_ids.end() && stored_pins.size() < etcd::kMaxOperationCount;) {
+        const auto found = unresolved_pins_.find(*next_id);
+        next_id = found == unresolved_pins_.end() ? pin_ids.erase(next_id) : std::next(next_id);
+        if (found == unresolved_pins_.end()) continue;
+        const auto& [pin_id, pin] = *found;
         const std::string key = keys::format_base_pin(pin_id);
         transaction.conditions.push_back(etcd::require_mod_revision(key, pin.create_revision));
         transaction.on_success.emplace_back(etcd::Put{key, encode_base_pin(pin.record)});

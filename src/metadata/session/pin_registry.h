@@ -49,7 +49,8 @@ class PinRegistry {
   void release_waiter(std::string key) EXCLUDES(mutex_);
 
   Status delete_released_pins(etcd::KeyValueStore& etcd, const CallContext& context) EXCLUDES(mutex_);
-  // Stores the revision of each unresolved pin, which the collector can look up only until etcd compacts it.
+  // Stores the revision of each unresolved pin, which the collector can look up only until etcd compacts it. The
+  // pins that are added meanwhile wait for the next call.
   Status resolve_pins(etcd::KeyValueStore& etcd, const CallContext& context) EXCLUDES(mutex_);
   // Releases the stored pins that are not held: a delayed duplicate can create a pin again after its deletion.
   Status reconcile_pins(etcd::KeyValueStore& etcd, const Registration& registration, const CallContext& context)
