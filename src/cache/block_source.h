@@ -18,6 +18,9 @@ struct FetchState {
   std::atomic<Ticket> ticket = kUnassignedTicket;
   // Receives the start of the range each time that more of it has arrived.
   std::function<void(format::VerifiedBlocks)> publish_prefix;
+  // Only the fetch uses these: the peer that it waits for, and since when that has sent no block.
+  std::string source;
+  SteadyClock::time_point progress_time;
 };
 
 // Where the block cache fetches missing blocks. Thread-safe.

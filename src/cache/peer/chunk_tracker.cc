@@ -123,8 +123,8 @@ class ChunkTracker::Assignment {
 };
 
 LookupResponse ChunkTracker::assign_sources(const LookupRequest& request) {
-  const Deadline now = clock_.now();
   MutexLock lock(mutex_);
+  const Deadline now = clock_.now();  // Under the mutex, so that no holder has a later `root_time`.
   const std::shared_ptr<Host> host = find_or_create_host(request.requester);
   host->upload_share = request.upload_share;
   host->share_expiry = now + kShareLifetime;

@@ -44,7 +44,6 @@ class DownloadEstimator {
   // `latency` is the time of a request, without what the peer spent waiting for blocks.
   void record_latency(SteadyClock::duration latency, Deadline now);
 
-  size_t get_store_transfer_count() const { return store_transfer_count_; }
   uint64_t get_peak_rate() const { return peak_rate_; }
   // How many bytes may be requested from peers at once. More would only lengthen the queues of the links.
   uint64_t get_window_size() const;

@@ -18,6 +18,8 @@ constexpr Duration kRelayTime{1000};  // After the last request for blocks.
 // Further whole gets would only wait in the store client, where their order can no longer change.
 constexpr uint64_t kMinGetCount = 2 * store::WindowPolicy::kMinGetCount;
 constexpr uint64_t kGetWindowFactor = 12;
+// An older get may be of an unreadable chunk, and no longer holds back a read that a caller waits for.
+constexpr Duration kMaxGetAge{3000};
 // Other hosts may be about to ask for the first chunks of a read, and would wait for all of its whole gets.
 constexpr uint64_t kInitialGetCount = 2;
 constexpr Duration kInitialGetTime{150};
@@ -89,11 +91,15 @@ bool DownloadWindow::Fetch::is_urgent(size_t fetch_count) const {
 bool DownloadWindow::try_admit(Waiter& waiter, uint64_t urgent_count, Deadline now) {
   uint64_t size = waiter.max_size;
   if (waiter.source == Source::kStore && now >= relay_end_time_) {
-    if (estimator_.get_store_transfer_count() == 0 && now > last_get_time_ + kRelayTime) first_get_time_ = now;
+    if (get_start_times_.empty() && now > last_get_time_ + kRelayTime) first_get_time_ = now;
     last_get_time_ = now;
     const uint64_t min_count = now < first_get_time_ + kInitialGetTime ? kInitialGetCount : kMinGetCount;
     const uint64_t max_count = std::max(min_count, kGetWindowFactor * estimator_.get_window_size() / size);
-    if (estimator_.get_store_transfer_count() >= max_count && !store::WindowPolicy::is_exempt(size)) return false;
+    const auto first_counted = waiter.fetch.priority_ < Priority::kReadAhead
+                                   ? get_start_times_.upper_bound(now - kMaxGetAge)
+                                   : get_start_times_.begin();
+    const uint64_t get_count = std::distance(first_counted, get_start_times_.end());
+    if (get_count >= max_count && !store::WindowPolicy::is_exempt(size)) return false;
   } else {
     // An urgent fetch has no request between its turns, so the others must leave it room.
     const bool is_urgent = waiter.fetch.is_urgent(fetches_.size());
@@ -108,16 +114,20 @@ bool DownloadWindow::try_admit(Waiter& waiter, uint64_t urgent_count, Deadline n
     requested_bytes_ += size;
     turns_.emplace(now, size);
   }
-  if (waiter.source == Source::kStore) estimator_.record_store_start();
-  waiter.transfer = estimator_.start_transfer(size, now);
+  waiter.transfer = waiter.source == Source::kStore ? start_get(size, now) : estimator_.start_transfer(size, now);
   waiter.admitted.notify_one();
   return true;
 }
 
 DownloadWindow::Transfer DownloadWindow::start_store_sample(uint64_t size) {
   MutexLock lock(mutex_);
+  return start_get(size, SteadyClock::now());
+}
+
+DownloadWindow::Transfer DownloadWindow::start_get(uint64_t size, Deadline now) {
+  get_start_times_.insert(now);
   estimator_.record_store_start();
-  return estimator_.start_transfer(size, SteadyClock::now());
+  return estimator_.start_transfer(size, now);
 }
 
 DownloadEstimator::Verdict DownloadWindow::finish_peer_transfer(const Transfer& transfer, uint64_t received_bytes,
@@ -132,6 +142,7 @@ DownloadEstimator::Verdict DownloadWindow::finish_peer_transfer(const Transfer& 
 
 void DownloadWindow::finish_store_transfer(const Transfer& transfer, uint64_t received_bytes) {
   MutexLock lock(mutex_);
+  get_start_times_.extract(transfer.start_time);
   estimator_.finish_store_transfer(transfer, received_bytes, SteadyClock::now());
   end_turn(transfer);
 }

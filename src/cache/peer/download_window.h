@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/call_context.h"
@@ -84,6 +85,7 @@ class DownloadWindow {
 
   void admit_waiters() REQUIRES(mutex_);
   bool try_admit(Waiter& waiter, uint64_t urgent_count, Deadline now) REQUIRES(mutex_);
+  Transfer start_get(uint64_t size, Deadline now) REQUIRES(mutex_);
   void end_turn(const Transfer& transfer) REQUIRES(mutex_);
   // Returns whole blocks.
   uint64_t divide_window(uint64_t part_count) const REQUIRES(mutex_);
@@ -96,6 +98,7 @@ class DownloadWindow {
   std::multimap<Deadline, uint64_t> turns_ GUARDED_BY(mutex_);  // The sizes of transfers by their start time.
   uint64_t requested_bytes_ GUARDED_BY(mutex_) = 0;             // Their sum.
   uint64_t polled_bytes_ GUARDED_BY(mutex_) = 0;
+  std::multiset<Deadline> get_start_times_ GUARDED_BY(mutex_);  // Of the running gets from the store.
   Deadline relay_end_time_ GUARDED_BY(mutex_);
   Deadline first_get_time_ GUARDED_BY(mutex_);  // Of the whole gets since the last pause.
   Deadline last_get_time_ GUARDED_BY(mutex_);

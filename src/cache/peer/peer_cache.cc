@@ -106,7 +106,7 @@ PeerCache::PeerCache(const PeerOptions& options, store::ChunkStore& store, net::
       uploads_(get_system_clock(), std::bind_front(&store::ChunkStore::is_uploading, &store),
                options.upload_bytes_per_second),
       client_(http, downloads_),
-      services_{store, client_, *downloads_, uploads_, options.timeouts.pending},
+      services_{store, client_, *downloads_, uploads_, options.timeouts},
       lookup_counter_(get_counter("peer_lookups", "Lookups that a tracker answered")),
       lookup_hit_counter_(get_counter("peer_lookup_hits", "Lookups that named a peer as the source")),
       source_failure_counter_(get_counter("peer_source_failures", "Named peers that did not deliver the blocks")) {}

@@ -30,11 +30,16 @@ std::expected<void, SourceFailure> PeerFetch::receive_from_peer(const SourcePart
   BlockRequest request{.chunk = chunk_, .is_last_resort = part.is_last_resort};
   uint64_t available_end = position_;
   bool is_source_overloaded = false;
-  Deadline progress_time = SteadyClock::now();
+  if (std::exchange(state_.source, part.source) != part.source) state_.progress_time = SteadyClock::now();
+  std::optional<Duration> probe_time = services_.timeouts.store_probe * (std::clamp<Ticket>(state_.ticket, 2, 64) - 1);
   while (position_ < end) {
-    const auto pending_time = std::chrono::floor<Duration>(SteadyClock::now() - progress_time);
-    if (pending_time > services_.pending_timeout) {
+    const auto pending_time = std::chrono::floor<Duration>(SteadyClock::now() - state_.progress_time);
+    const bool probes_store = probe_time && pending_time > *probe_time && available_end == position_;
+    if (probes_store) probe_time.reset();
+    if (pending_time > services_.timeouts.pending || (probes_store && take_store_sample(end))) {
       services_.client.exclude_peer(part.source, {ErrorCode::kUnavailable, "its fetch makes no progress"});
+      state_.source.clear();
+      if (position_ == end) return {};
       return std::unexpected(SourceFailure::kUnreachable);
     }
     std::optional<DownloadWindow::Transfer> transfer;
@@ -78,7 +83,7 @@ std::expected<void, SourceFailure> PeerFetch::receive_from_peer(const SourcePart
     request.missed_rate = services_.store.is_uploading() ? 0 : verdict.missed_rate;
     if (verdict.is_download_slow) services_.uploads.record_slow_download();
     if (verdict.needs_store_sample) take_store_sample(end);
-    progress_time = SteadyClock::now();
+    state_.progress_time = SteadyClock::now();
   }
   return {};
 }
@@ -96,11 +101,11 @@ std::expected<std::optional<BlockResponse>, SourceFailure> PeerFetch::request_bl
   return std::unexpected(SourceFailure::kUnreachable);
 }
 
-// The peer has these blocks too, so a store that fails or is slower costs only this timeout.
-void PeerFetch::take_store_sample(uint64_t end) {
+// The peer is a source of these blocks too, so a store that fails or is slower costs only this timeout.
+bool PeerFetch::take_store_sample(uint64_t end) {
   const CallContext context = context_.with_timeout(services_.downloads.get_response_timeout());
   const uint64_t size = std::min(end - position_, kStoreSampleSize);
-  std::ignore = get_from_store(services_.downloads.start_store_sample(size), context);
+  return get_from_store(services_.downloads.start_store_sample(size), context).has_value();
 }
 
 Status PeerFetch::receive_from_store(uint64_t end) {

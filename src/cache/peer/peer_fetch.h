@@ -15,7 +15,7 @@ class PeerFetch {
     PeerClient& client;
     DownloadWindow& downloads;
     UploadPolicy& uploads;
-    Duration pending_timeout;
+    PeerTimeouts timeouts;
   };
 
   PeerFetch(const Services& services, const format::ChunkRef& chunk, ByteRange range, FetchState& state,
@@ -35,7 +35,8 @@ class PeerFetch {
                                                                             const BlockRequest& request);
   Status append_blocks(const Buffer& data);
   Status get_from_store(const DownloadWindow::Transfer& transfer, const CallContext& context);
-  void take_store_sample(uint64_t end);
+  // Returns whether the store has answered.
+  bool take_store_sample(uint64_t end);
 
   const Services& services_;
   const format::ChunkRef chunk_;

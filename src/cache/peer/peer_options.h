@@ -13,6 +13,9 @@ struct PeerTimeouts {
   Duration max_response = std::chrono::seconds(8);
   // For a peer that keeps reporting a live fetch. Long, because all hosts would turn to a throttled store at once.
   Duration pending = std::chrono::seconds(60);
+  // The second host to ask for a chunk tests the store after this time without a block, the third after twice that, and
+  // so on, because their source may be unable to reach it.
+  Duration store_probe = std::chrono::seconds(10);
   // Until a host that knows of no other reader also asks the next tracker.
   Duration hedge_delay{250};
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <map>
 #include <random>
 #include <set>
@@ -61,6 +62,34 @@ class ChunkTrackerTest : public testing::Test {
   std::map<std::string, std::set<std::string>> sources_;
   int max_depth_ = 0;
 };
+
+// Each reading is later than the last. The first one lets another lookup run before it returns.
+class OvertakenClock final : public Clock {
+ public:
+  SteadyClock::time_point now() const override {
+    const int index = reading_count_++;
+    if (index == 0) {
+      other_response = std::async(std::launch::async, run_other_lookup);
+      other_response.wait_for(200ms);
+    }
+    return SteadyClock::time_point(24h + index * 1ms);
+  }
+  bool sleep_for(SteadyClock::duration, const std::stop_token&) override { return true; }
+
+  std::function<LookupResponse()> run_other_lookup;
+  mutable std::future<LookupResponse> other_response;
+
+ private:
+  mutable std::atomic<int> reading_count_ = 0;
+};
+
+TEST(ChunkTrackerRaceTest, ConcurrentLookupsGetNoNegativeAge) {
+  OvertakenClock clock;
+  ChunkTracker tracker(clock);
+  clock.run_other_lookup = [&] { return tracker.assign_sources(make_request("other:1")); };
+  EXPECT_GE(tracker.assign_sources(make_request("host:1")).age.count(), 0);
+  EXPECT_GE(clock.other_response.get().age.count(), 0);
+}
 
 TEST_F(ChunkTrackerTest, EachHostOfASmallFleetSendsOneCopy) {
   for (const auto& [host, copies] : distribute_chunks(24, [](int) { return kFullShare; })) {

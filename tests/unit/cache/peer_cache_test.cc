@@ -293,6 +293,12 @@ TEST_F(PeerCacheTest, SkipsAPeerThatReportsAFetchForever) {
   expect_faulty_peer_is_skipped(net::HttpResponse{kStatusPending});
 }
 
+TEST_F(PeerCacheTest, SkipsAPeerWithoutProgressOnceTheStoreAnswers) {
+  cache_options_.peers.timeouts.pending = std::chrono::hours(1);
+  cache_options_.peers.timeouts.store_probe = Duration(100);
+  expect_faulty_peer_is_skipped(net::HttpResponse{kStatusPending});
+}
+
 TEST_F(PeerCacheTest, UsesAnExcludedPeerAgainAfterAProbeSucceeds) {
   std::atomic<bool> is_healthy = false;
   start_server([&](std::unique_ptr<net::PendingRequest> pending) {

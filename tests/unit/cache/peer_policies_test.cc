@@ -131,6 +131,14 @@ TEST(DownloadWindowTest, GetsAreWholeAndBoundedUntilTheHostRelays) {
   });
 }
 
+TEST(DownloadWindowTest, GetsThatNeverEndDoNotBlockADemandRead) {
+  DownloadWindow window({});
+  const DownloadWindow::Fetch fetch(window, {}, Priority::kDemandRead);
+  for (int index = 0; index < 16; ++index) {
+    ASSERT_TRUE(window.start_transfer(fetch, DownloadWindow::Source::kStore, 4 * kMiB, {make_deadline(60s)}));
+  }
+}
+
 TEST(DownloadWindowTest, PassesOnTheFetchCountOfTheNarrowestWaitingHost) {
   DownloadWindow window({});
   const format::ChunkRef chunk{.length = 1};
