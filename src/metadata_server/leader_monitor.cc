@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "etcd/grpc_call.h"
 #include "etcd/member_probe.h"
+#include "metadata_server/load_detector.h"
 #include "metadata_server/pause_detector.h"
 #include "metadata_server/peer_state.h"
 
@@ -24,7 +25,7 @@ constexpr int kRefusedTickCount = 4;
 constexpr int kElectionRoundCount = 4;
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
 constexpr Duration kResignationTimeout{500};
-// Under a lasting overload, every leader is slower than its followers.
+constexpr Duration kMetricsTimeout = std::chrono::seconds(10);
 constexpr Duration kMinTransferInterval = std::chrono::minutes(1);
 
 // The fields of raftpb.Message, and the type MsgTimeoutNow.
@@ -105,7 +106,10 @@ class LeaderMonitor {
     const bool has_reply = wait_for_leader_reply(ping);
     has_slow_ping_ |= !has_reply;
     has_prompt_ping_ |= has_answered_ping(ping);
-    if (!has_answered_ping(ping)) replace_silent_leader(ping, has_reply ? kRefusedTickCount : kSilentTickCount);
+    sample_load();
+    // A loaded leader that has frozen is left to etcd's election timeout.
+    if (has_answered_ping(ping) || (!has_reply && load_detector_.is_loaded(SteadyClock::now()))) return;
+    replace_silent_leader(ping, has_reply ? kRefusedTickCount : kSilentTickCount);
   }
 
  private:
@@ -127,13 +131,28 @@ class LeaderMonitor {
   // Returns whether `reply` is prompt. While the leader is suspected, a concurrent ping of another follower tests this
   // machine's link. With no other follower, the link counts as slow.
   bool wait_for_leader_reply(const Reply& reply) {
-    if (!pause_detector_.has_slow_leader_sample()) return wait_for_reply(reply, kSlowTickCount);
+    const bool is_suspected = pause_detector_.has_slow_leader_sample();
     Reply ping;
-    if (!other_followers_.empty())
+    if (is_suspected && !other_followers_.empty())
       ping = start_ping(other_followers_[follower_ping_count_++ % other_followers_.size()]);
     const bool has_reply = wait_for_reply(reply, kSlowTickCount);
+    if (!has_reply) load_detector_.record_slow_reply(SteadyClock::now());
+    if (!is_suspected) return has_reply;
     has_slow_follower_ |= !ping.valid() || !(has_reply ? wait_for_reply(ping, kSlowTickCount) : is_ready(ping));
     return has_reply;
+  }
+
+  void sample_load() {
+    if (metrics_.valid()) {
+      if (!is_ready(metrics_)) return;
+      const Reply reply = std::exchange(metrics_, {});
+      if (has_answered_ping(reply) && !reply.get()->body.empty()) {
+        load_detector_.add_sample(as_string_view(reply.get()->body.front().span()), SteadyClock::now());
+      }
+    }
+    if (!leader_ || !load_detector_.needs_sample(SteadyClock::now())) return;
+    metrics_ = start_request(http_, leader_->client_address, {"GET", "/metrics"},
+                             {make_deadline(kMetricsTimeout), Priority::kCommit, stop_token_});
   }
 
   // Sets `leader_` if this member is a voter and another one leads.
@@ -151,6 +170,8 @@ class LeaderMonitor {
     other_followers_ = select_followers(select_followers(members, leader->id), own->member_id);
     pause_detector_ = {};
     has_prompt_ping_ = false;
+    load_detector_.record_leader_change();
+    metrics_ = {};
   }
 
   // A status also waits while etcd syncs its database, so this finds a failing disk too.
@@ -162,6 +183,7 @@ class LeaderMonitor {
     const PauseDetector::Sample sample{is_slow && is_own_member_prompt_ && has_prompt_ping_,
                                        std::exchange(has_slow_follower_, false)};
     if (!pause_detector_.add_sample(sample) || SteadyClock::now() < next_transfer_time_) return;
+    if (load_detector_.is_loaded(SteadyClock::now())) return;
     spdlog::warn("{} takes the leadership from {}, which keeps pausing", options_.name, leader_->name);
     pause_detector_ = {};
     if (!take_leadership(http_, options_, make_context())) return;
@@ -234,6 +256,8 @@ class LeaderMonitor {
   bool has_slow_ping_ = false;      // Since the last sample.
   bool has_slow_follower_ = false;  // Likewise.
   PauseDetector pause_detector_;
+  LoadDetector load_detector_;
+  Reply metrics_;  // Of `leader_`, while that request runs.
   Deadline next_transfer_time_;
 };
 
