@@ -318,19 +318,38 @@ Status EtcdClient::check_no_rollback(Sequence sequence, const CallContext& conte
 
 // Any later record will do, so the readers of a commit write nothing.
 Status EtcdClient::confirm_sequence(Sequence sequence, const CallContext& context) {
-  if (!state_->confirmer || get_format_version() < kMinLogFormatVersion) return {};
-  Get get = make_prefix_get(kLogRecordPrefix);
-  get.limit = 1;
-  get.min_mod_revision = sequence;
-  const TransactionResult result = TRY(execute({.on_success = {get, make_log_service_get()}}, context));
-  for (const KeyValue& record : result.results.at(0)) {
+  TRY(read_and_confirm_record({}, /*record_sequence=*/0, sequence, context));
+  return {};
+}
+
+// The record at `sequence` is usually one that its own client has waited for, so the readers cause no append.
+Result<TransactionResult> EtcdClient::read_confirmed(Transaction read, Sequence sequence, const CallContext& context) {
+  return read_and_confirm_record(std::move(read), sequence, sequence, context);
+}
+
+Result<TransactionResult> EtcdClient::read_and_confirm_record(Transaction read, Sequence record_sequence,
+                                                              Sequence sequence, const CallContext& context) {
+  const auto counter = read.add_get({.key = kLogCounterKey, .revision = record_sequence});
+  const auto services = read.add_get(make_log_service_get());
+  TransactionResult result = TRY(execute(read, context));
+  // A record of a later restore generation does not cover an update that the restore has undone.
+  const auto check_generation = [&]() -> Status {
+    if (sequence > get_sequence_offset()) return {};
+    return make_error(ErrorCode::kConflict, "sequence {} is from before a metadata restore", sequence);
+  };
+  TRY(check_generation());
+  if (!state_->confirmer || get_format_version() < kMinLogFormatVersion) return result;
+  if (const KeyValue* record = result.find_key(counter)) {
     const Status status =
-        state_->confirmer({.position = {record.mod_revision, record.key.substr(std::strlen(kLogRecordPrefix))},
-                           .service_addresses = decode_log_service_addresses(result.results.at(1))},
+        state_->confirmer({.position = {record->mod_revision, record->value},
+                           .service_addresses = decode_log_service_addresses(result.get_keys(services))},
                           context);
-    if (!has_error_code(status, ErrorCode::kConflict)) return status.transform_error(make_unconfirmed_error);
+    if (status) return result;
+    if (status.error().code != ErrorCode::kConflict) return std::unexpected(make_unconfirmed_error(status.error()));
   }
-  return KeyValueStore::confirm_sequence(sequence, context);
+  TRY(KeyValueStore::confirm_sequence(sequence, context));
+  TRY(check_generation());
+  return result;
 }
 
 // Each call goes to another member than the last, and the hosts begin at different ones.

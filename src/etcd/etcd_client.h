@@ -34,6 +34,7 @@ class EtcdClient final : public KeyValueStore {
   Status check_sequence(Sequence sequence, const CallContext& context) override;
   Status check_no_rollback(Sequence sequence, const CallContext& context) override;
   Status confirm_sequence(Sequence sequence, const CallContext& context) override;
+  Result<TransactionResult> read_confirmed(Transaction read, Sequence sequence, const CallContext& context) override;
   Error watch_keys(const WatchRequest& request, const CallContext& context) override;
   uint64_t get_format_version() override;
 
@@ -53,6 +54,9 @@ class EtcdClient final : public KeyValueStore {
   Sequence get_sequence_offset() override;
   Result<TransactionResult> send_transaction(const Transaction& transaction, const CallContext& context);
   Status confirm_record(const TransactionResult& result, const CallContext& context);
+  // Runs `read`, and waits for the last record as of `record_sequence` (0: now), which is not below `sequence`.
+  Result<TransactionResult> read_and_confirm_record(Transaction read, Sequence record_sequence, Sequence sequence,
+                                                    const CallContext& context);
   Status limit_log_backlog(const CallContext& context);
 
   struct State;

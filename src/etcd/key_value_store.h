@@ -43,9 +43,17 @@ class KeyValueStore {
   // Asks the chunk store in place of etcd. Fails with kFenced if a rollback has followed `sequence`.
   virtual Status check_no_rollback(Sequence /*sequence*/, const CallContext& /*context*/) { return {}; }
 
-  // Returns once the metadata log has every update up to `sequence`, which a reply of this store has reached.
+  // Returns once the metadata log has every update up to `sequence`, which a reply of this store has reached. Fails
+  // with kConflict if a metadata restore has followed `sequence`.
   virtual Status confirm_sequence(Sequence /*sequence*/, const CallContext& context) {
     return execute({.confirmed_branch = Branch::kBoth}, context).transform([](const TransactionResult&) {});
+  }
+
+  // Runs `read` and confirm_sequence(), with one request to etcd. `read` has no conditions, and at most
+  // kMaxOperationCount - 2 Gets. Also fails with kConflict if etcd has compacted `sequence`.
+  virtual Result<TransactionResult> read_confirmed(Transaction read, Sequence sequence, const CallContext& context) {
+    TRY(confirm_sequence(sequence, context));
+    return execute(read, context);
   }
 
   // Delivers the changes of a range until an error. After kConflict, some may be gone; after any other, the watch can

@@ -6,8 +6,6 @@
 namespace sparsefs::etcd {
 namespace {
 
-// A paused member gives no error, and is left after three of these.
-constexpr Duration kKeepaliveInterval{500};
 constexpr size_t kMaxMessageSize = 16 * kMiB;
 
 // Splits the body of a watch into its messages. The reply to a progress request only shows that the member is alive:
@@ -60,11 +58,11 @@ class WatchDecoder {
 };
 
 // It starts at a revision that exists, because etcd ignores the progress requests of a watch that starts later.
-std::string encode_creation(const WatchRequest& request, Sequence sequence_offset) {
+std::string encode_creation(const std::string& key, const std::string& range_end, uint64_t start_revision) {
   namespace field = rpc::watch_create_request;
   ProtobufWriter creation;
-  creation.add_bytes(field::kKey, request.key).add_bytes(field::kRangeEnd, request.range_end);
-  creation.add_integer(field::kStartRevision, request.after_sequence - sequence_offset);
+  creation.add_bytes(field::kKey, key).add_integer(field::kStartRevision, start_revision);
+  if (!range_end.empty()) creation.add_bytes(field::kRangeEnd, range_end);
   return ProtobufWriter().add_bytes(rpc::watch_request::kCreate, creation.take_message()).take_message();
 }
 
@@ -82,11 +80,17 @@ Error run_watch_call(net::HttpClient& http, const std::string& endpoint, const W
     if (get_sequence_offset() != sequence_offset) return std::unexpected(restore_error);
     return decoder.receive_data(data);
   };
-  net::HttpRequest call = make_grpc_request(rpc::kWatchMethod, encode_creation(request, sequence_offset));
+  const uint64_t start_revision = request.after_sequence - sequence_offset;
+  net::HttpRequest call =
+      make_grpc_request(rpc::kWatchMethod, encode_creation(request.key, request.range_end, start_revision));
+  for (const std::string& key : request.other_keys) {
+    call.body.push_back(make_grpc_body(encode_creation(key, "", start_revision)).front());
+  }
   call.headers["hasleader"] = "true";  // A member that is cut off from the leader ends the call.
-  const auto response = http.send(
-      endpoint, std::move(call), context,
-      net::HttpStream{receive_data, std::string(as_string_view(progress_request.front().span())), kKeepaliveInterval});
+  const auto response =
+      http.send(endpoint, std::move(call), context,
+                net::HttpStream{receive_data, std::string(as_string_view(progress_request.front().span())),
+                                request.keepalive_interval});
   if (!response) return response.error();
   return {ErrorCode::kUnavailable, std::format("etcd at {} ended the watch", endpoint)};
 }
