@@ -7,7 +7,9 @@
 
 #include "base/hash.h"
 #include "base/metrics.h"
+#include "base/stop_token_union.h"
 #include "metadata/locks/lock_keys.h"
+#include "metadata/locks/lock_queue.h"
 #include "metadata/session/pins.h"
 #include "net/retry.h"
 
@@ -20,6 +22,28 @@ constexpr Duration kIdleHolderTimeout = std::chrono::seconds(30);
 constexpr Duration kHandoverTimeout = std::chrono::minutes(1);
 constexpr Duration kGracePollInterval{500};
 constexpr Duration kReapingPeriod = 2 * LockReaper::kHolderTimeout;
+constexpr size_t kMaxSuspectCountPerConflict = 16;
+
+// A new watch needs a connection, and etcd starts it up to 100 ms late.
+constexpr Duration kPollingTime{200};
+constexpr Duration kMaxPollInterval{50};
+constexpr Duration kPollIntervalPerQueuedRequest{5};
+constexpr Duration kMaxQueuedPollInterval{1000};
+// The attempt after the timeout of a watch finds a dead holder if no maintenance node does.
+constexpr Duration kMinWatchTimeout = std::chrono::seconds(1);
+constexpr Duration kMaxWatchTimeout = std::chrono::minutes(1);
+// For the first few exclusive requests of a file, and for the others, of which there can be thousands.
+constexpr Duration kShortKeepaliveInterval = std::chrono::seconds(1);
+constexpr Duration kLongKeepaliveInterval = std::chrono::seconds(5);
+
+// Returns between half of `limit` and `limit`, so that waiters which began together do not stay together.
+Duration draw_duration(Duration limit) {
+  return limit - Duration(net::get_jitter_generator()() % (limit.count() / 2 + 1));
+}
+
+bool uses_ticket(const LockRange& range, const LockWait* wait) {
+  return wait != nullptr && !wait->is_upgrade && range == LockRange{LockMode::kExclusive};
+}
 
 LockKind get_lock_kind(const LockRange& range) {
   return range.is_exclusive() ? LockKind::kExclusive : LockKind::kShared;
@@ -105,24 +129,66 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire(InodeId id, const Loc
                                                            const CallContext& context) {
   const bool has_token = range == LockRange{LockMode::kExclusive};
   std::unique_ptr<LockKey> lock_key = TRY(try_acquire_key({id, get_lock_kind(range), range, has_token}, wait, context));
+  contended_inode_id_ = lock_key ? 0 : id;
   if (!lock_key) return nullptr;
   const MutexLock lock(mutex_);
+  for (auto [watch, last] = watches_.equal_range(id); watch != last; ++watch) watch->second.request_stop();
   state_.held_locks[lock_key->get_key()] = {id, range, lock_key->get_holder(), nullptr,
                                             lock_key->get_state().token_key};
   return lock_key;
 }
 
+void ClusterLocks::wait_for_turn(LockWait& wait, const std::stop_token& stop_token) {
+  // Every shared request wakes at each release, so it polls only at its start.
+  if (!wait.awaited_key || (wait.range.is_exclusive() && wait.awaited_key != wait.blocking_key)) {
+    wait.start_time = clock_.now();
+  }
+  wait.awaited_key = wait.blocking_key;
+  const auto waited_time = std::chrono::duration_cast<Duration>(clock_.now() - wait.start_time);
+  const bool is_far = wait.queue_position >= QueuePosition::kMaxPredecessorCount;
+  if (!wait.blocking_key.empty() && (is_far || waited_time >= kPollingTime)) {
+    const Duration timeout = is_far ? kMaxWatchTimeout : std::clamp(waited_time, kMinWatchTimeout, kMaxWatchTimeout);
+    const Duration keepalive_interval =
+        is_far || !wait.range.is_exclusive() ? kLongKeepaliveInterval : kShortKeepaliveInterval;
+    const CallContext context{make_deadline(draw_duration(timeout)), Priority::kDemandRead, stop_token};
+    if (watch_blocking_key(wait, keepalive_interval, context)) return;
+    if (is_far) clock_.sleep_for(draw_duration(kMaxQueuedPollInterval), stop_token);
+  }
+  clock_.sleep_for(std::clamp(waited_time / 4, Duration(1), kMaxPollInterval) +
+                       std::min<Duration>(kPollIntervalPerQueuedRequest * wait.queue_position, kMaxQueuedPollInterval),
+                   stop_token);
+}
+
+bool ClusterLocks::watch_blocking_key(const LockWait& wait, Duration keepalive_interval, const CallContext& context) {
+  const std::stop_source grant_source;
+  decltype(watches_)::iterator watch;
+  {
+    const MutexLock lock(mutex_);
+    const bool is_covered = std::ranges::any_of(state_.held_locks | std::views::values, [&](const HeldLock& held) {
+      return held.inode_id == wait.inode_id && held.range.covers(wait.range);
+    });
+    if (is_covered) return false;
+    watch = watches_.emplace(wait.inode_id, grant_source);
+  }
+  const StopTokenUnion stop_tokens(context.stop_token, grant_source.get_token());
+  const Status status = wait_for_key_change(etcd_, wait.blocking_key, wait.read_sequence, keepalive_interval,
+                                            {context.deadline, context.priority, stop_tokens.get_token()});
+  const MutexLock lock(mutex_);
+  watches_.erase(watch);
+  return status.has_value();
+}
+
 Result<std::optional<LockRange>> ClusterLocks::find_conflict(InodeId id, const LockRange& range,
                                                              const CallContext& context) {
-  const std::optional<LockRange> conflict =
-      TRY(LockTable::read(etcd_, id, context)).find_conflict(get_holder_id(), range);
-  if (conflict) start_reaping();
-  return conflict;
+  const LockTable table = TRY(LockTable::read_conflicting_kinds(etcd_, id, range.mode, context));
+  const std::string holder_id = get_holder_id();
+  add_suspects(table.list_blockers(holder_id, range));
+  return table.find_conflict(holder_id, range);
 }
 
 Result<bool> ClusterLocks::has_later_write_lock(InodeId id, etcd::Sequence sequence,
                                                 const std::string& former_holder_id, const CallContext& context) {
-  const LockTable table = TRY(LockTable::read(etcd_, id, context));
+  const LockTable table = TRY(LockTable::read_conflicting_kinds(etcd_, id, LockMode::kShared, context));
   const std::string holder_id = get_holder_id();
   return std::ranges::any_of(table.list_entries(), [&](const LockTable::Entry& entry) {
     return entry.kind == LockKind::kExclusive && entry.create_revision > sequence && entry.holder_id != holder_id &&
@@ -142,7 +208,7 @@ Result<std::optional<std::vector<etcd::Compare>>> ClusterLocks::check_token(Inod
   // This registration has reclaimed the lock, so any other key is that of a former holder.
   if (token->value == holder_id && TRY(is_registration_live(context)))
     return std::vector{etcd::require_present(token_key)};
-  const LockTable table = TRY(LockTable::read(etcd_, id, context));
+  const LockTable table = TRY(LockTable::read_conflicting_kinds(etcd_, id, LockMode::kExclusive, context));
   const bool has_other_reader = std::ranges::any_of(table.list_entries(), [&](const LockTable::Entry& entry) {
     return entry.kind == LockKind::kShared && entry.holder_id != holder_id && entry.holder_id != token->value;
   });
@@ -184,9 +250,15 @@ void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, cons
   if (!lock_keys.empty()) std::ignore = etcd_.execute(deletion, context);
 }
 
-void ClusterLocks::start_reaping() {
+void ClusterLocks::add_suspect(std::string holder_key) {
   const MutexLock lock(mutex_);
-  state_.reaping_end_time = clock_.now() + kReapingPeriod;
+  new_suspects_.insert(std::move(holder_key));
+}
+
+void ClusterLocks::add_suspects(std::span<const LockTable::Entry* const> blockers) {
+  for (const LockTable::Entry* blocker : blockers | std::views::take(kMaxSuspectCountPerConflict)) {
+    add_suspect(keys::format_lock_holder(blocker->holder_id));
+  }
 }
 
 void ClusterLocks::visit_state(const std::function<void(ClusterLockState&)>& visitor) {
@@ -207,19 +279,18 @@ std::string ClusterLocks::get_holder_id() {
 
 Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire_key(const KeyRequest& request, LockWait* wait,
                                                                const CallContext& context) {
-  // A nonblocking request first assumes that the file has no keys, which saves a read.
-  LockTable table;
   net::Backoff backoff;
   for (size_t round = 0;; ++round) {
-    if (round > 0 || wait != nullptr) table = TRY(LockTable::read(etcd_, request.inode_id, context));
-    const ConflictCheck check{get_holder_id(), table.get_newest_revision()};
-    if (!TRY(is_next_in_queue(request, table, check.holder_id, wait, context))) {
-      start_reaping();
-      return nullptr;
+    // A nonblocking request first assumes that the file has no keys, which saves a read.
+    std::optional<ConflictCheck> check = ConflictCheck{get_holder_id()};
+    if (round > 0 || wait != nullptr || contended_inode_id_ == request.inode_id) {
+      check = TRY(check_turn(request, wait, context));
     }
+    if (!check) return nullptr;
     auto created = create_key(request, check, context);
     if (has_error_code(created, ErrorCode::kWouldBlock)) {
-      start_reaping();
+      add_suspect(keys::kLockGracePeriod);
+      if (uses_ticket(request.range, wait) && !wait->queue_entry) TRY(join_queue(request, *wait, context));
       if (TRY(find_conflict(request.inode_id, request.range, context))) return nullptr;
       clock_.sleep_for(kGracePollInterval, context.stop_token);
       if (wait != nullptr) return nullptr;
@@ -234,23 +305,77 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire_key(const KeyRequest&
 
 // The queue only decides who tries next. An upgrade passes the other waiters, which may wait for its owner, and a
 // shared request passes all, as it does on Linux.
-Result<bool> ClusterLocks::is_next_in_queue(const KeyRequest& request, const LockTable& table,
-                                            const std::string& holder_id, LockWait* wait, const CallContext& context) {
-  LockTable::Request query{holder_id, request.range};
-  const bool is_blocked = table.is_blocked(query);
-  if (wait == nullptr || !request.range.is_exclusive()) return !is_blocked;
+Result<std::optional<ClusterLocks::ConflictCheck>> ClusterLocks::check_turn(const KeyRequest& request, LockWait* wait,
+                                                                            const CallContext& context) {
+  if (wait != nullptr) {
+    wait->inode_id = request.inode_id;
+    wait->range = request.range;
+    wait->blocking_key.clear();
+  }
+  if (uses_ticket(request.range, wait)) return check_queued_turn(request, *wait, context);
+  const LockTable table = TRY(LockTable::read_conflicting_kinds(etcd_, request.inode_id, request.range.mode, context));
+  const ConflictCheck check{get_holder_id(), table.get_newest_revision()};
+  const auto blockers = table.list_blockers(check.holder_id, request.range);
+  add_suspects(blockers);
+  if (wait == nullptr || !request.range.is_exclusive()) {
+    if (blockers.empty()) return check;
+    if (wait != nullptr && table.get_sequence() != 0) {
+      wait->blocking_key = blockers.front()->key;
+      wait->read_sequence = table.get_sequence();
+    }
+    return std::nullopt;
+  }
 
-  if (wait->queue_entry) query.queue_key = wait->queue_entry->get_key();
+  // These requests poll, because a new key can complete a deadlock, or let them pass a waiter.
+  const LockTable::Request query{check.holder_id, request.range, wait->queue_entry ? wait->queue_entry->get_key() : ""};
   if (wait->is_upgrade && table.has_upgrade_deadlock(query)) {
     return make_error(ErrorCode::kDeadlock, "two hosts wait for each other's lock on inode {}", request.inode_id);
   }
   wait->queue_position = wait->is_upgrade ? 0 : table.get_queue_position(query);
-  if (!is_blocked && wait->queue_position == 0) return true;
+  if (blockers.empty() && wait->queue_position == 0) return check;
+  if (wait->queue_position > 0) add_suspects(table.list_blockers(check.holder_id, request.range, UINT64_MAX));
   if (!table.has_key(query.queue_key)) {
     const LockKind kind = wait->is_upgrade ? LockKind::kUpgrader : LockKind::kWaiter;
     wait->queue_entry = TRY(create_key({request.inode_id, kind, request.range}, std::nullopt, context));
   }
-  return false;
+  return std::nullopt;
+}
+
+// A waiter without a ticket waits for the entries that were created before its own. The head of the queue waits only
+// for such waiters that are older than its ticket, and so than every entry, which excludes a cycle.
+Result<std::optional<ClusterLocks::ConflictCheck>> ClusterLocks::check_queued_turn(const KeyRequest& request,
+                                                                                   LockWait& wait,
+                                                                                   const CallContext& context) {
+  const QueuePosition position =
+      TRY(read_queue_position(etcd_, request.inode_id, wait.queue_entry ? wait.queue_entry->get_key() : "", context));
+  const ConflictCheck check{get_holder_id(), position.table.get_newest_revision()};
+  if (!position.has_entry) {
+    wait.queue_entry.reset();
+    wait.ticket = position.sequence;
+  }
+  wait.read_sequence = position.sequence;
+  wait.queue_position = position.predecessors.size();
+  const auto blockers = position.table.list_blockers(check.holder_id, request.range, wait.ticket);
+  if (position.predecessors.empty() && blockers.empty()) return check;
+
+  add_suspects(blockers);
+  // A waiter at the end of a long queue checks its predecessors only once it has waited for one of them before.
+  const std::string& blocking_key = blockers.empty() ? position.predecessors.front().key : blockers.front()->key;
+  if (wait.queue_position < QueuePosition::kMaxPredecessorCount || wait.awaited_key == blocking_key) {
+    for (const etcd::KeyValue& entry : position.predecessors) add_suspect(keys::format_lock_holder(entry.value));
+  }
+  if (position.has_entry) {
+    wait.blocking_key = blocking_key;
+  } else {
+    TRY(join_queue(request, wait, context));  // The next attempt finds the entries that have the same ticket.
+  }
+  return std::nullopt;
+}
+
+Status ClusterLocks::join_queue(const KeyRequest& request, LockWait& wait, const CallContext& context) {
+  const KeyRequest entry{request.inode_id, LockKind::kWaiter, request.range, /*has_token=*/false, wait.ticket};
+  wait.queue_entry = TRY(create_key(entry, std::nullopt, context));
+  return {};
 }
 
 // The transaction is conditional on the holder's heartbeat, so a delayed copy cannot apply after the next one.
@@ -260,8 +385,14 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(const KeyRequest& requ
   while (true) {
     const std::shared_ptr<LockHolder> holder = TRY(get_or_register_holder(context));
     const std::string holder_key = keys::format_lock_holder(holder->id);
-    const std::string key =
-        format_lock_key(request.inode_id, request.kind, holder->id, allocate_key_number(), request.range);
+    // A lock must outlast as long an outage after a wait as after any other grant.
+    if (check && clock_.now() - last_heartbeat_time_.load() > kHeartbeatInterval + LockReaper::kPassInterval) {
+      TRY(send_heartbeat(*holder, context));
+    }
+    const uint64_t number = allocate_key_number();
+    const std::string key = request.ticket != 0
+                                ? format_queue_key(request.inode_id, request.ticket, holder->id, number)
+                                : format_lock_key(request.inode_id, request.kind, holder->id, number, request.range);
     const etcd::Sequence heartbeat = holder->heartbeat;
     etcd::Transaction transaction{{etcd::require_mod_revision(holder_key, heartbeat), etcd::require_absent(key)},
                                   {etcd::Put{key, holder->id}}};
@@ -326,6 +457,7 @@ Result<std::shared_ptr<LockHolder>> ClusterLocks::get_or_register_holder(const C
   const MutexLock lock(mutex_);
   if (!state_.holder || state_.holder->is_revoked) {
     state_.holder = std::move(holder);
+    last_heartbeat_time_ = clock_.now();
   } else {
     state_.dropped_keys.push_back(key);  // Another thread has registered meanwhile.
   }
@@ -337,6 +469,7 @@ Status ClusterLocks::send_heartbeat(LockHolder& holder, const CallContext& conte
   const auto result = TRY(etcd_.execute({require_live_holder(holder), {heartbeat}}, context));
   if (!result.succeeded) return record_revocation(holder, context);
   advance_heartbeat(holder, result.revision);
+  last_heartbeat_time_ = clock_.now();
   return {};
 }
 
@@ -398,14 +531,15 @@ Status ClusterLocks::reclaim_locks(const CallContext& context) {
 Status ClusterLocks::maintain_own_keys(const CallContext& context) {
   std::shared_ptr<LockHolder> holder;
   std::vector<etcd::Operation> deletions;
+  Duration interval{};
   {
     const MutexLock lock(mutex_);
     holder = state_.holder;
+    interval = state_.held_locks.empty() ? kWaiterHeartbeatInterval : kHeartbeatInterval;
     for (const std::string& key : state_.dropped_keys) deletions.emplace_back(etcd::Delete{key});
   }
-  if (holder && !holder->is_revoked && (!deletions.empty() || clock_.now() >= next_heartbeat_time_)) {
+  if (holder && !holder->is_revoked && (!deletions.empty() || clock_.now() >= last_heartbeat_time_.load() + interval)) {
     TRY(send_heartbeat(*holder, context));
-    next_heartbeat_time_ = clock_.now() + kHeartbeatInterval;
   }
   if (deletions.empty()) return {};
   TRY(etcd_.execute_in_batches(deletions, context));
@@ -431,11 +565,17 @@ Status ClusterLocks::run_background_pass(const CallContext& context) {
   TRY(maintain_own_keys(context));
   TRY(reclaim_locks(context));
   TRY(unregister_if_idle(context));
+  bool checks_all_holders = false;
   {
     const MutexLock lock(mutex_);
-    if (clock_.now() >= state_.reaping_end_time) return {};
+    for (const std::string& holder_key : std::exchange(new_suspects_, {})) reaper_.add_suspect(holder_key);
+    checks_all_holders = clock_.now() < state_.reaping_end_time;
   }
-  return reaper_.run_pass(context);
+  if (checks_all_holders) return reaper_.run_pass(context);
+  if (!TRY(reaper_.check_suspects(context))) return {};
+  const MutexLock lock(mutex_);
+  state_.reaping_end_time = clock_.now() + kReapingPeriod;  // Hosts often fail together.
+  return {};
 }
 
 }  // namespace sparsefs::metadata

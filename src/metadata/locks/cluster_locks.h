@@ -71,7 +71,18 @@ struct LockWait {
   // The requester holds a lock on the file, and keeps it while it waits.
   bool is_upgrade = false;
   std::unique_ptr<LockKey> queue_entry;
-  size_t queue_position = 0;  // How many requests were ahead at the last attempt.
+  etcd::Sequence ticket = 0;  // Of `queue_entry`, if that is in the queue of lock_queue.h.
+
+  // What the last attempt has found.
+  InodeId inode_id = 0;
+  LockRange range;
+  size_t queue_position = 0;  // A lower bound of the number of requests ahead.
+  std::string blocking_key;   // The request cannot be granted while it exists. Empty if the request must poll.
+  etcd::Sequence read_sequence = 0;
+
+  // What the last pause has waited for, and since when.
+  std::optional<std::string> awaited_key;
+  SteadyClock::time_point start_time;
 };
 
 struct HeldLock {
@@ -98,6 +109,8 @@ struct ClusterLockState {
 class ClusterLocks {
  public:
   static constexpr Duration kHeartbeatInterval = std::chrono::seconds(2);
+  // For a host that holds no lock, and so has only its positions in queues to lose.
+  static constexpr Duration kWaiterHeartbeatInterval = std::chrono::seconds(5);
 
   // `host_name` appears in keys and logs. The host sends heartbeats only while it uses locks.
   ClusterLocks(etcd::KeyValueStore& etcd, Clock& clock, std::string host_name);
@@ -110,6 +123,9 @@ class ClusterLocks {
   // metadata restore, a call without `wait` blocks until it finds a conflict or the period ends.
   Result<std::unique_ptr<LockKey>> try_acquire(InodeId id, const LockRange& range, LockWait* wait,
                                                const CallContext& context) EXCLUDES(mutex_);
+  // After try_acquire() has returned null. Returns once another attempt is due, or a stop is requested. A short wait is
+  // polled, and a longer one watches the key that blocks it.
+  void wait_for_turn(LockWait& wait, const std::stop_token& stop_token) EXCLUDES(mutex_);
   // Returns the strongest lock of another host that conflicts with `range`.
   Result<std::optional<LockRange>> find_conflict(InodeId id, const LockRange& range, const CallContext& context)
       EXCLUDES(mutex_);
@@ -130,9 +146,9 @@ class ClusterLocks {
   // Deletes the keys that are not null, and their tokens. If etcd does not answer, that goes on in the background.
   void release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context);
 
-  // Sends a heartbeat when one is due, deletes dropped keys, and reclaims locks after a metadata restore. After a
-  // conflict it also runs a LockReaper, so that the locks of a dead host are released without a maintenance node. For
-  // one thread at a time.
+  // Sends a heartbeat when one is due, deletes dropped keys, and reclaims locks after a metadata restore. It also
+  // checks the holders that were in the way of a request, and all holders once one of those was dead, so that locks are
+  // released without a maintenance node. For one thread at a time.
   Status run_background_pass(const CallContext& context) EXCLUDES(mutex_);
   // For a handover. Neither process unregisters the holder while the other may still use it.
   void visit_state(const std::function<void(ClusterLockState&)>& visitor) EXCLUDES(mutex_);
@@ -145,6 +161,7 @@ class ClusterLocks {
     LockKind kind = LockKind::kShared;
     LockRange range;
     bool has_token = false;
+    etcd::Sequence ticket = 0;  // For an entry in the queue of lock_queue.h.
   };
 
   // The keys up to `revision` do not conflict with a request of `holder_id`.
@@ -153,7 +170,11 @@ class ClusterLocks {
     etcd::Sequence revision = 0;
   };
 
-  void start_reaping() EXCLUDES(mutex_);
+  void add_suspect(std::string holder_key) EXCLUDES(mutex_);
+  void add_suspects(std::span<const LockTable::Entry* const> blockers) EXCLUDES(mutex_);
+  // Returns false if the watch has failed, or this host already has a key that covers the request.
+  bool watch_blocking_key(const LockWait& wait, Duration keepalive_interval, const CallContext& context)
+      EXCLUDES(mutex_);
   Result<std::shared_ptr<LockHolder>> get_or_register_holder(const CallContext& context) EXCLUDES(mutex_);
   // Empty if the host is not registered.
   std::string get_holder_id() EXCLUDES(mutex_);
@@ -161,9 +182,13 @@ class ClusterLocks {
   Result<bool> is_registration_live(const CallContext& context) EXCLUDES(mutex_);
   Result<std::unique_ptr<LockKey>> try_acquire_key(const KeyRequest& request, LockWait* wait,
                                                    const CallContext& context);
-  // Joins the queue if the request must wait.
-  Result<bool> is_next_in_queue(const KeyRequest& request, const LockTable& table, const std::string& holder_id,
-                                LockWait* wait, const CallContext& context);
+  // These return nothing if the request must wait, and then add it to the queue. The second is for a request in the
+  // queue of lock_queue.h.
+  Result<std::optional<ConflictCheck>> check_turn(const KeyRequest& request, LockWait* wait,
+                                                  const CallContext& context);
+  Result<std::optional<ConflictCheck>> check_queued_turn(const KeyRequest& request, LockWait& wait,
+                                                         const CallContext& context);
+  Status join_queue(const KeyRequest& request, LockWait& wait, const CallContext& context);
   // With `check`, returns null if another holder has a key that the check did not include, of a kind that can
   // conflict, and fails with kWouldBlock during the grace period.
   Result<std::unique_ptr<LockKey>> create_key(const KeyRequest& request, const std::optional<ConflictCheck>& check,
@@ -177,12 +202,16 @@ class ClusterLocks {
   etcd::KeyValueStore& etcd_;
   Clock& clock_;
   const std::string host_name_;
-  LockReaper reaper_;                  // Used by run_background_pass() alone.
-  Deadline next_heartbeat_time_ = {};  // Likewise.
+  LockReaper reaper_;  // Used by run_background_pass() alone.
+  std::atomic<SteadyClock::time_point> last_heartbeat_time_{};
+  std::atomic<InodeId> contended_inode_id_ = 0;  // Of the last request, unless that was granted.
 
   Mutex mutex_;
   ClusterLockState state_ GUARDED_BY(mutex_);
   Deadline unregistration_time_ GUARDED_BY(mutex_);  // If the holder has no key by then.
+  // A handover carries neither of these two: it repeats the requests that wait.
+  std::set<std::string> new_suspects_ GUARDED_BY(mutex_);
+  std::multimap<InodeId, std::stop_source> watches_ GUARDED_BY(mutex_);  // A grant to this host ends them.
   ReservedThread background_thread_;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
+#include <ranges>
 #include <set>
 
 #include "base/metrics.h"
@@ -11,6 +12,9 @@
 namespace sparsefs::metadata {
 
 namespace {
+
+// A holder that is left out is added by a later conflict.
+constexpr size_t kMaxSuspectCount = 1024;
 
 std::chrono::seconds get_wall_seconds() {
   return std::chrono::floor<std::chrono::seconds>(get_wall_time().time_since_epoch());
@@ -30,24 +34,54 @@ bool is_expired(const etcd::KeyValue& revocation) {
 
 Status LockReaper::run_pass(const CallContext& context) {
   std::vector<etcd::KeyValue> holders;
-  ExpiryDetector::Heartbeats heartbeats;
   const auto add_holder = [&](const etcd::KeyValue& holder) {
     holders.push_back(holder);
-    heartbeats[holder.key] = holder.mod_revision;
     return Status();
   };
   TRY(etcd_.scan(std::string(keys::kLockHolders), 0, add_holder, context));
-  const std::set<std::string> expired_keys = detector_.find_expired_ids(heartbeats, clock_.now());
-  for (const etcd::KeyValue& holder : holders) {
-    if (!expired_keys.contains(holder.key) && holder.value != keys::kRevokedHolderValue) continue;
-    if (Status status = remove_holder(holder, context); !status) {
-      detector_.clear_observations();  // While etcd refuses writes, it refuses heartbeats too.
-      return status;
-    }
-  }
+  TRY(remove_expired_holders(holders, context));
   if (clock_.now() < next_collection_time_) return {};
   next_collection_time_ = clock_.now() + kCollectionInterval;
   return collect_revocations(context);
+}
+
+Result<bool> LockReaper::check_suspects(const CallContext& context) {
+  std::vector<etcd::Operation> gets;
+  for (const auto& [key, heartbeat] : suspects_) gets.emplace_back(etcd::Get{key});
+  const auto holders = TRY(etcd_.execute_in_batches(gets, context)).results | std::views::join |
+                       std::ranges::to<std::vector<etcd::KeyValue>>();
+  const auto previous_suspects = std::exchange(suspects_, {});
+  for (const etcd::KeyValue& holder : holders) {
+    const etcd::Sequence heartbeat = previous_suspects.at(holder.key);
+    if (heartbeat == 0 || heartbeat == holder.mod_revision || holder.value == keys::kRevokedHolderValue) {
+      suspects_[holder.key] = holder.mod_revision;
+    }
+  }
+  return remove_expired_holders(holders, context);
+}
+
+void LockReaper::add_suspect(const std::string& holder_key) {
+  if (suspects_.size() < kMaxSuspectCount) suspects_.try_emplace(holder_key, 0);
+}
+
+Result<bool> LockReaper::remove_expired_holders(std::span<const etcd::KeyValue> holders, const CallContext& context) {
+  ExpiryDetector::Heartbeats heartbeats;
+  for (const etcd::KeyValue& holder : holders) heartbeats[holder.key] = holder.mod_revision;
+  const std::set<std::string> expired_keys = detector_.find_expired_ids(heartbeats, clock_.now());
+  bool has_revoked = false;
+  const Status status = [&]() -> Status {
+    std::set<std::string> revoked_ids;
+    for (const etcd::KeyValue& holder : holders) {
+      if (holder.value != keys::kRevokedHolderValue) {
+        if (!expired_keys.contains(holder.key) || !TRY(revoke_holder(holder, context))) continue;
+        has_revoked = true;
+      }
+      revoked_ids.insert(holder.key.substr(keys::kLockHolders.size()));
+    }
+    return revoked_ids.empty() ? Status() : delete_holders(revoked_ids, context);
+  }();
+  if (!status) detector_.clear_observations();  // While etcd refuses writes, it refuses heartbeats too.
+  return status.transform([&] { return has_revoked; });
 }
 
 // A mount that stops cleanly unregisters, and leaves the tokens of its processes. Their holder gets its record here.
@@ -79,36 +113,40 @@ Status LockReaper::collect_revocations(const CallContext& context) {
   return {};
 }
 
-// A revoked holder can add no key, so the scan finds them all. Its own key goes last, so that another reaper finishes
-// the removal if this one stops.
-Status LockReaper::remove_holder(const etcd::KeyValue& holder, const CallContext& context) {
+// The grace period has no locks, and only ends.
+Result<bool> LockReaper::revoke_holder(const etcd::KeyValue& holder, const CallContext& context) {
   static auto& revoked_count = get_counter("revoked_lock_holders", "Hosts that lost their file locks to a timeout");
+  const etcd::Compare is_unchanged = etcd::require_mod_revision(holder.key, holder.mod_revision);
   if (holder.key == keys::kLockGracePeriod) {
-    TRY(etcd_.execute({{etcd::require_mod_revision(holder.key, holder.mod_revision)}, {etcd::Delete{holder.key}}},
-                      context));
-    return {};
+    TRY(etcd_.execute({{is_unchanged}, {etcd::Delete{holder.key}}}, context));
+    return false;
   }
   const std::string holder_id = holder.key.substr(keys::kLockHolders.size());
-  if (holder.value != keys::kRevokedHolderValue) {
-    const etcd::Transaction revocation{
-        {etcd::require_mod_revision(holder.key, holder.mod_revision)},
-        {etcd::Put{holder.key, keys::kRevokedHolderValue}, make_revocation_put(holder_id)}};
-    if (!TRY(etcd_.execute(revocation, context)).succeeded) return {};
-    revoked_count.Increment();
-    spdlog::warn("releasing the file locks of {}: no heartbeat for {} ms", holder_id, kHolderTimeout.count());
-  }
+  const etcd::Transaction revocation{
+      {is_unchanged}, {etcd::Put{holder.key, keys::kRevokedHolderValue}, make_revocation_put(holder_id)}};
+  if (!TRY(etcd_.execute(revocation, context)).succeeded) return false;
+  revoked_count.Increment();
+  spdlog::warn("releasing the file locks of {}: no heartbeat for {} ms", holder_id, kHolderTimeout.count());
+  return true;
+}
+
+// A revoked holder can add no key, so the scan finds them all. Its own key goes last, so that another reaper finishes
+// the removal if this one stops.
+Status LockReaper::delete_holders(const std::set<std::string>& holder_ids, const CallContext& context) {
   std::vector<etcd::Operation> deletions;
   // The exclusive keys of a file go in one operation: a commit that depends on one must not outlast another.
   std::set<std::string> prefixes;
   const auto add_deletion = [&](const etcd::KeyValue& lock) {
     const std::string prefix = lock.key.substr(0, lock.key.rfind('/') + 1);
-    if (lock.value == holder_id && prefixes.insert(prefix).second) {
+    if (holder_ids.contains(lock.value) && prefixes.insert(prefix).second) {
       deletions.emplace_back(etcd::make_prefix_delete(prefix));
     }
     return Status();
   };
   TRY(etcd_.scan(std::string(keys::kFileLocks), 0, add_deletion, context));
-  deletions.emplace_back(etcd::Delete{holder.key});
+  for (const std::string& holder_id : holder_ids) {
+    deletions.emplace_back(etcd::Delete{keys::format_lock_holder(holder_id)});
+  }
   TRY(etcd_.execute_in_batches(deletions, context));
   return {};
 }

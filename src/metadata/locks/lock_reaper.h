@@ -19,16 +19,24 @@ class LockReaper {
 
   LockReaper(etcd::KeyValueStore& etcd, Clock& clock) : etcd_(etcd), clock_(clock) {}
 
-  // Call every kPassInterval.
+  // Call one of these two every kPassInterval. The first reads every holder. The second reads only the suspects, and
+  // returns whether it has revoked one.
   Status run_pass(const CallContext& context);
+  Result<bool> check_suspects(const CallContext& context);
+  // The holder with that key is a suspect until its next heartbeat or its removal.
+  void add_suspect(const std::string& holder_key);
 
  private:
-  Status remove_holder(const etcd::KeyValue& holder, const CallContext& context);
+  // Returns whether it has revoked a holder.
+  Result<bool> remove_expired_holders(std::span<const etcd::KeyValue> holders, const CallContext& context);
+  Result<bool> revoke_holder(const etcd::KeyValue& holder, const CallContext& context);
+  Status delete_holders(const std::set<std::string>& holder_ids, const CallContext& context);
   Status collect_revocations(const CallContext& context);
 
   etcd::KeyValueStore& etcd_;
   Clock& clock_;
   Deadline next_collection_time_;
+  std::map<std::string, etcd::Sequence> suspects_;  // The heartbeat of each, or 0 before its first read.
   ExpiryDetector detector_{{.timeout = kHolderTimeout, .max_gap = 3 * kPassInterval}};
 };
 

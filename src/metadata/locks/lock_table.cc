@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <ranges>
 
 #include "metadata/locks/lock_keys.h"
 
@@ -37,6 +38,20 @@ bool is_conflicting_lock(const LockTable::Entry& entry, const LockRange& range) 
   return (entry.kind == LockKind::kShared || entry.kind == LockKind::kExclusive) && entry.range.conflicts_with(range);
 }
 
+// Returns the locks among `entries` that do not overlap `range`.
+std::vector<LockTable::Entry> list_other_locks(std::span<const LockTable::Entry> entries, const LockRange& range) {
+  const auto is_other_lock = [&](const LockTable::Entry& entry) {
+    return is_conflicting_lock(entry, {LockMode::kExclusive}) && !entry.range.overlaps(range);
+  };
+  return entries | std::views::filter(is_other_lock) | std::ranges::to<std::vector>();
+}
+
+bool waits_for_lock(const LockTable::Entry& waiter, std::span<const LockTable::Entry> locks) {
+  return std::ranges::any_of(locks, [&](const LockTable::Entry& lock) {
+    return is_conflicting_lock(lock, waiter.range) && lock.holder_id != waiter.holder_id;
+  });
+}
+
 }  // namespace
 
 std::string_view get_kind_name(LockKind kind) { return kKindNames.at(std::to_underlying(kind)); }
@@ -51,14 +66,40 @@ std::string format_lock_key(InodeId id, LockKind kind, std::string_view holder_i
                      range.is_whole_file() ? "" : std::format(":{}:{}", range.first, range.last));
 }
 
+std::string format_queue_prefix(InodeId id) { return format_kind_prefix(id, LockKind::kWaiter) + "~"; }
+
 Result<LockTable> LockTable::read(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context) {
-  const std::string prefix = keys::format_file_locks(id);
-  LockTable table;
-  const auto add_entry = [&](const etcd::KeyValue& key) -> Status {
-    table.entries_.push_back(TRY(decode_entry(key, prefix.size())));
-    return {};
+  std::vector<etcd::KeyValue> stored_keys;
+  const auto add_key = [&](const etcd::KeyValue& key) {
+    stored_keys.push_back(key);
+    return Status();
   };
-  TRY(etcd.scan(prefix, 0, add_entry, context));
+  TRY(etcd.scan(keys::format_file_locks(id), 0, add_key, context));
+  return decode(id, stored_keys, 0);
+}
+
+Result<LockTable> LockTable::read_conflicting_kinds(etcd::KeyValueStore& etcd, InodeId id, LockMode mode,
+                                                    const CallContext& context) {
+  const auto result = etcd.execute({.on_success = {make_get(id, mode)}}, context);
+  if (!has_error_code(result, ErrorCode::kTooLarge)) {
+    if (!result) return std::unexpected(result.error());
+    return decode(id, result->results.at(0), result->revision);
+  }
+  LockTable table = TRY(read(etcd, id, context));
+  std::erase_if(table.entries_, [prefix = format_queue_prefix(id)](const Entry& entry) { return entry.key >= prefix; });
+  return table;
+}
+
+etcd::Get LockTable::make_get(InodeId id, LockMode mode) {
+  if (mode == LockMode::kShared) return etcd::make_prefix_get(format_kind_prefix(id, LockKind::kExclusive));
+  return {keys::format_file_locks(id), format_queue_prefix(id)};
+}
+
+Result<LockTable> LockTable::decode(InodeId id, std::span<const etcd::KeyValue> stored_keys, etcd::Sequence sequence) {
+  const size_t prefix_length = keys::format_file_locks(id).size();
+  LockTable table;
+  table.sequence_ = sequence;
+  for (const etcd::KeyValue& key : stored_keys) table.entries_.push_back(TRY(decode_entry(key, prefix_length)));
   std::ranges::sort(table.entries_, {}, &Entry::create_revision);
   return table;
 }
@@ -75,21 +116,29 @@ std::optional<LockRange> LockTable::find_conflict(const std::string& holder_id, 
   return conflict;
 }
 
+std::vector<const LockTable::Entry*> LockTable::list_blockers(const std::string& holder_id, const LockRange& range,
+                                                              etcd::Sequence ticket) const {
+  std::vector<const Entry*> blockers;
+  for (const Entry& entry : entries_ | std::views::reverse) {
+    const bool is_earlier_waiter = entry.kind == LockKind::kWaiter && entry.create_revision <= ticket;
+    if (is_earlier_waiter ? entry.range.overlaps(range)
+                          : is_conflicting_lock(entry, range) && entry.holder_id != holder_id) {
+      blockers.push_back(&entry);
+    }
+  }
+  return blockers;
+}
+
 bool LockTable::is_blocked(const Request& request) const {
   return find_conflict(request.holder_id, request.range).has_value();
 }
 
 size_t LockTable::get_queue_position(const Request& request) const {
-  const bool is_request_blocked = is_blocked(request);
-  const auto waits_for_other_bytes = [&](const Entry& waiter) {
-    return std::ranges::any_of(entries_, [&](const Entry& entry) {
-      return is_conflicting_lock(entry, waiter.range) && !entry.range.overlaps(request.range) &&
-             entry.holder_id != waiter.holder_id;
-    });
-  };
+  std::vector<Entry> other_locks;
+  if (!is_blocked(request)) other_locks = list_other_locks(entries_, request.range);
   return std::ranges::count_if(list_earlier_entries(request), [&](const Entry& entry) {
     return entry.kind == LockKind::kWaiter && entry.range.overlaps(request.range) &&
-           (is_request_blocked || !waits_for_other_bytes(entry));
+           !waits_for_lock(entry, other_locks);
   });
 }
 

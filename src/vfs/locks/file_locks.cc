@@ -8,8 +8,8 @@ namespace sparsefs::vfs {
 namespace {
 
 constexpr Duration kMaxPollInterval{50};
-constexpr Duration kPollIntervalPerQueuedRequest{5};
-constexpr Duration kMaxQueuedPollInterval{1000};
+// A nonblocking call pauses for this multiple of its last try, so that a slow etcd gets fewer requests.
+constexpr int kPauseFactor = 4;
 constexpr int kHolderRetryDivisor = 10;
 constexpr Duration kKeyDeletionTimeout{5000};
 
@@ -178,7 +178,8 @@ Status FileLocks::retry_until_granted(LockedFile& file, LockAttempt& attempt) {
       (is_range_lock && table_.get_locks(file).has_lock_of_owner(request) ? kHolderRetryDivisor : 1);
   const auto start_time = clock_.now();
   bool has_awaited_deletion = false;
-  while (!TRY(changer_.try_change(file, attempt))) {
+  TimedMutex::Ownership turn;
+  for (auto try_time = start_time; !TRY(try_change_in_turn(file, attempt, turn)); try_time = clock_.now()) {
     const auto waited_time = std::chrono::duration_cast<Duration>(clock_.now() - start_time);
     const Duration timeout = attempt.local_conflict ? options_.release_timeout : remote_timeout;
     if (attempt.wait == nullptr && waited_time >= timeout) {
@@ -188,9 +189,11 @@ Status FileLocks::retry_until_granted(LockedFile& file, LockAttempt& attempt) {
       }
       return make_error(ErrorCode::kWouldBlock, "a conflicting lock is held");
     }
-    const size_t queue_position = attempt.wait != nullptr ? attempt.wait->queue_position : 0;
-    const Duration pause = std::clamp(waited_time / 8, Duration(1), kMaxPollInterval) +
-                           std::min<Duration>(kPollIntervalPerQueuedRequest * queue_position, kMaxQueuedPollInterval);
+    Duration pause = std::clamp(waited_time / 8, Duration(1), kMaxPollInterval);
+    if (!attempt.local_conflict) {
+      const auto try_duration = std::chrono::duration_cast<Duration>(clock_.now() - try_time);
+      pause = std::min(std::max({pause, waited_time / 2, kPauseFactor * try_duration}), timeout - waited_time);
+    }
     TRY(pause_after_conflict(file, attempt, pause));
   }
   if (is_range_lock && !is_sqlite_lock(request)) attempt.handle.record_non_sqlite_lock();
@@ -198,11 +201,32 @@ Status FileLocks::retry_until_granted(LockedFile& file, LockAttempt& attempt) {
   return {};
 }
 
+// The blocking requests of one mode that need a key for the whole file all wait for the same key, so one of them asks
+// etcd. It gives up its `turn` at a local conflict.
+Result<bool> FileLocks::try_change_in_turn(LockedFile& file, LockAttempt& attempt, TimedMutex::Ownership& turn) {
+  const FileLock& request = attempt.request;
+  const bool needs_turn = attempt.wait != nullptr && !attempt.wait->is_upgrade && !is_sqlite_lock(request) &&
+                          !request.is_host_local(table_.get_scope(file));
+  if (needs_turn && !turn) {
+    attempt.local_conflict = table_.get_locks(file).find_conflict(request);
+    if (attempt.local_conflict) return false;
+    TimedMutex& mutex = request.mode == LockMode::kExclusive ? file.exclusive_turn_mutex : file.shared_turn_mutex;
+    turn = TRY(mutex.lock({Deadline::max(), Priority::kCommit, attempt.caller.stop_token}));
+  }
+  const bool is_granted = TRY(changer_.try_change(file, attempt));
+  if (attempt.local_conflict) turn = {};
+  return is_granted;
+}
+
 Status FileLocks::pause_after_conflict(LockedFile& file, const LockAttempt& attempt, Duration pause) {
   const std::stop_token& stop_token = attempt.caller.stop_token;
   if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "the lock call was cancelled");
   if (!attempt.local_conflict) {
-    clock_.sleep_for(pause, stop_token);
+    if (attempt.wait != nullptr) {
+      cluster_locks_.wait_for_turn(*attempt.wait, stop_token);
+    } else {
+      clock_.sleep_for(pause, stop_token);
+    }
     return {};
   }
   if (attempt.wait != nullptr) leave_queue(*attempt.wait);  // It must not keep other hosts waiting meanwhile.

@@ -42,6 +42,8 @@ class FileLocks {
   // close() returns before the RELEASE that ends an OFD lock, so this waits up to `release_timeout` for it.
   std::optional<FileLock> find_lasting_conflict(LockedFile& file, const FileLock& request) EXCLUDES(table_.mutex);
   Status retry_until_granted(LockedFile& file, LockAttempt& attempt) EXCLUDES(table_.mutex);
+  Result<bool> try_change_in_turn(LockedFile& file, LockAttempt& attempt, TimedMutex::Ownership& turn)
+      EXCLUDES(table_.mutex);
   Status pause_after_conflict(LockedFile& file, const LockAttempt& attempt, Duration pause) EXCLUDES(table_.mutex);
   void leave_queue(metadata::LockWait& wait);
 

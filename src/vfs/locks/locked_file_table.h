@@ -31,6 +31,9 @@ struct ClosedHandle {
 
 struct LockedFile {
   InodeId inode_id = 0;  // 0 for a file in the history view, whose locks stay within the host.
+  // Each is held by the one blocking request of its mode that waits for other hosts. They precede `change_mutex`.
+  TimedMutex exclusive_turn_mutex;
+  TimedMutex shared_turn_mutex;
   // Held from the check for conflicts until the change is complete, across requests to the cluster.
   TimedMutex change_mutex;
   LockGrant grant GUARDED_BY(change_mutex);
