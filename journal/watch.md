@@ -19,7 +19,7 @@ Each event names the revision that its ranges start from, so a wrong guess about
 
 The watch covers one range, from `change/` to `entry/`. It has a marker for every commit, also of release 0.4.0, and every change of a name, but no heartbeat,
 pin or commit record. Watches of single keys would spare a mount the changes of other directories, but etcd does not order them against each other, so no sequence
-would be known to be complete. The cost is about 100 bytes per watching mount for each commit or new name of the whole filesystem. It was not measured with 2,000 mounts.
+would be known to be complete. The cost is about 100 bytes per watching mount for each commit or new name of the whole filesystem. With 2,000 mounts that [overloaded etcd](bugs/watchers-overload-etcd.md), so the watch of a file now has single keys.
 
 ## Details
 

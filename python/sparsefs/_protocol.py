@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import Any
 
 StrPath = str | bytes | os.PathLike[str] | os.PathLike[bytes]
+NOT_MOUNTED_MESSAGE = "Not on a sparsefs mount"
 
 
 class ConflictError(OSError):
@@ -66,7 +67,7 @@ def _call_ioctl(descriptor: int, command: int, message: _Message, path: str) -> 
         return
     error_number = ctypes.get_errno()
     if error_number in (errno.ENOTTY, errno.ENOSYS, errno.EINVAL):
-        raise OSError(errno.EINVAL, "Not on a sparsefs mount", path)
+        raise OSError(errno.EINVAL, NOT_MOUNTED_MESSAGE, path)
     raise ConnectionError(error_number, os.strerror(error_number), path)
 
 

@@ -7,14 +7,15 @@ import math
 import os
 import time
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from sparsefs._history import ByteRange
-from sparsefs._protocol import StrPath, open_handle, read_mount_id, send_query
+from sparsefs._protocol import NOT_MOUNTED_MESSAGE, StrPath, open_handle, read_mount_id, send_query
 
 _RETRY_DELAY_SECONDS = 0.2
+_PERMANENT_OPEN_ERRORS = (errno.EACCES, errno.EPERM, errno.ELOOP, errno.ENOTDIR, errno.EMFILE)
 
 
 @dataclass(frozen=True)
@@ -31,11 +32,12 @@ class Commit:
     """The file is new, or the revision that the reader has is unknown or no longer retained."""
     cursor: int
     """The `since` that continues after this commit. In the watch of a file it equals `sequence`."""
+    _resolved_path: Path = field(default=Path(), repr=False, compare=False)
 
     @property
     def revision_path(self) -> Path:
         """Has exactly this revision while it is retained, even if this host holds `path` open."""
-        path = Path(os.path.realpath(self.path))
+        path = self._resolved_path
         return path.parent / ".sparsefs" / "revisions" / path.name / str(self.sequence)
 
 
@@ -63,16 +65,20 @@ class Watch:
         self._descriptor: int | None = None
         self._is_closed = False
         self._commits: deque[Commit] = deque()
-        target = Path(os.path.realpath(self._path))
-        self._directory = _find_query_directory(target)
+        self._target = Path(os.path.realpath(self._path))
+        self._directory = _find_query_directory(self._target)
         self._query: dict[str, Any] = {
             "command": "watch",
             "names": [
-                base64.b64encode(os.fsencode(name)).decode() for name in target.relative_to(self._directory).parts
+                base64.b64encode(os.fsencode(name)).decode() for name in self._target.relative_to(self._directory).parts
             ],
             "position": {} if since is None else {"since": since},
         }
-        self._fetch_commits()
+        try:
+            self._fetch_commits()
+        except OSError:
+            self.close()
+            raise
 
     def __enter__(self) -> "Watch":
         return self
@@ -91,7 +97,9 @@ class Watch:
             try:
                 self._fetch_commits()
             except OSError as error:
-                if not self._is_transient(error):
+                is_transient = self._is_transient(error)
+                self._close_directory()
+                if not is_transient:
                     raise
                 time.sleep(_RETRY_DELAY_SECONDS)
             if not self._commits and time.monotonic() >= deadline:
@@ -101,36 +109,38 @@ class Watch:
     def close(self) -> None:
         self._is_closed = True
         self._commits.clear()
+        self._close_directory()
+
+    def _is_transient(self, error: OSError) -> bool:
+        """While the mount restarts, the directory can be missing, or be that of another filesystem."""
+        if self._descriptor is None:
+            return error.errno not in _PERMANENT_OPEN_ERRORS
+        is_unanswered = isinstance(error, ConnectionError) or error.strerror == NOT_MOUNTED_MESSAGE
+        return is_unanswered or error.errno in (errno.EIO, errno.ESTALE, errno.ETIMEDOUT)
+
+    def _close_directory(self) -> None:
+        self._descriptor = None
         self._handles.close()
 
-    @staticmethod
-    def _is_transient(error: OSError) -> bool:
-        """While the mount restarts, the directory can be missing, or be that of another filesystem."""
-        is_refusal = isinstance(error, PermissionError) or error.errno == errno.EFBIG
-        return not is_refusal
-
     def _fetch_commits(self) -> None:
-        try:
-            if self._descriptor is None:
-                self._descriptor = self._handles.enter_context(open_handle(self._directory, os.O_DIRECTORY))
-            reply = send_query(self._descriptor, self._query, self._path)
-        except OSError:
-            self._descriptor = None
-            self._handles.close()
-            raise
+        if self._descriptor is None:
+            self._descriptor = self._handles.enter_context(open_handle(self._directory, os.O_DIRECTORY))
+        reply = send_query(self._descriptor, self._query, self._path)
         commits = [self._decode_event(event) for event in reply["events"]]
         self._query["position"] = reply["position"]
         self._commits.extend(commits)
 
     def _decode_event(self, event: dict[str, Any]) -> Commit:
+        relative_path = os.fsdecode(base64.b64decode(event["path"])).lstrip("/")
         return Commit(
-            path=self._path / os.fsdecode(base64.b64decode(event["path"])).lstrip("/"),
+            path=self._path / relative_path,
             sequence=event["sequence"],
             size=event["size"],
             ranges=[ByteRange(entry["offset"], entry["length"]) for entry in event["ranges"]],
             previous_sequence=event["previous_sequence"],
             needs_full_read=event["needs_full_read"],
             cursor=event["cursor"],
+            _resolved_path=self._target / relative_path,
         )
 
 

@@ -323,8 +323,9 @@ Status EtcdClient::confirm_sequence(Sequence sequence, const CallContext& contex
 }
 
 // The record at `sequence` is usually one that its own client has waited for, so the readers cause no append.
-Result<TransactionResult> EtcdClient::read_confirmed(Transaction read, Sequence sequence, const CallContext& context) {
-  return read_and_confirm_record(std::move(read), sequence, sequence, context);
+Result<TransactionResult> EtcdClient::read_confirmed(const Transaction& read, Sequence sequence,
+                                                     const CallContext& context) {
+  return read_and_confirm_record(read, sequence, sequence, context);
 }
 
 Result<TransactionResult> EtcdClient::read_and_confirm_record(Transaction read, Sequence record_sequence,

@@ -34,7 +34,8 @@ class EtcdClient final : public KeyValueStore {
   Status check_sequence(Sequence sequence, const CallContext& context) override;
   Status check_no_rollback(Sequence sequence, const CallContext& context) override;
   Status confirm_sequence(Sequence sequence, const CallContext& context) override;
-  Result<TransactionResult> read_confirmed(Transaction read, Sequence sequence, const CallContext& context) override;
+  Result<TransactionResult> read_confirmed(const Transaction& read, Sequence sequence,
+                                           const CallContext& context) override;
   Error watch_keys(const WatchRequest& request, const CallContext& context) override;
   uint64_t get_format_version() override;
 

@@ -51,7 +51,8 @@ class KeyValueStore {
 
   // Runs `read` and confirm_sequence(), with one request to etcd. `read` has no conditions, and at most
   // kMaxOperationCount - 2 Gets. Also fails with kConflict if etcd has compacted `sequence`.
-  virtual Result<TransactionResult> read_confirmed(Transaction read, Sequence sequence, const CallContext& context) {
+  virtual Result<TransactionResult> read_confirmed(const Transaction& read, Sequence sequence,
+                                                   const CallContext& context) {
     TRY(confirm_sequence(sequence, context));
     return execute(read, context);
   }

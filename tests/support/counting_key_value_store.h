@@ -14,9 +14,9 @@ class CountingKeyValueStore final : public etcd::KeyValueStore {
   Result<etcd::TransactionResult> execute(const etcd::Transaction& transaction, const CallContext& context) override {
     return count_reply(store_.execute(transaction, context));
   }
-  Result<etcd::TransactionResult> read_confirmed(etcd::Transaction read, etcd::Sequence sequence,
+  Result<etcd::TransactionResult> read_confirmed(const etcd::Transaction& read, etcd::Sequence sequence,
                                                  const CallContext& context) override {
-    return count_reply(store_.read_confirmed(std::move(read), sequence, context));
+    return count_reply(store_.read_confirmed(read, sequence, context));
   }
   Status confirm_sequence(etcd::Sequence sequence, const CallContext& context) override {
     ++request_count;

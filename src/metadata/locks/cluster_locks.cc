@@ -314,7 +314,7 @@ Result<std::optional<ClusterLocks::ConflictCheck>> ClusterLocks::check_turn(cons
   }
   if (uses_ticket(request.range, wait)) return check_queued_turn(request, *wait, context);
   const LockTable table = TRY(LockTable::read_conflicting_kinds(etcd_, request.inode_id, request.range.mode, context));
-  const ConflictCheck check{get_holder_id(), table.get_newest_revision()};
+  ConflictCheck check{get_holder_id(), table.get_newest_revision()};
   const auto blockers = table.list_blockers(check.holder_id, request.range);
   add_suspects(blockers);
   if (wait == nullptr || !request.range.is_exclusive()) {
@@ -348,7 +348,7 @@ Result<std::optional<ClusterLocks::ConflictCheck>> ClusterLocks::check_queued_tu
                                                                                    const CallContext& context) {
   const QueuePosition position =
       TRY(read_queue_position(etcd_, request.inode_id, wait.queue_entry ? wait.queue_entry->get_key() : "", context));
-  const ConflictCheck check{get_holder_id(), position.table.get_newest_revision()};
+  ConflictCheck check{get_holder_id(), position.table.get_newest_revision()};
   if (!position.has_entry) {
     wait.queue_entry.reset();
     wait.ticket = position.sequence;

@@ -47,6 +47,7 @@ Status LockReaper::run_pass(const CallContext& context) {
 
 Result<bool> LockReaper::check_suspects(const CallContext& context) {
   std::vector<etcd::Operation> gets;
+  gets.reserve(suspects_.size());
   for (const auto& [key, heartbeat] : suspects_) gets.emplace_back(etcd::Get{key});
   const auto holders = TRY(etcd_.execute_in_batches(gets, context)).results | std::views::join |
                        std::ranges::to<std::vector<etcd::KeyValue>>();

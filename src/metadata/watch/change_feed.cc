@@ -10,6 +10,7 @@ namespace sparsefs::metadata {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(10);
+constexpr size_t kMaxPathChangeCount = 1024;
 
 // One range gives one order. That from the change markers to the entries has no heartbeat, pin or commit record.
 static_assert(keys::kChanges < keys::kEntries && keys::kEntries < keys::kHistories);
@@ -31,19 +32,28 @@ ChangeFeed::~ChangeFeed() {
   state_->stop_source.request_stop();
 }
 
-ChangeFeed::Subscription ChangeFeed::subscribe(etcd::Sequence sequence) {
+ChangeFeed::Subscription ChangeFeed::subscribe(etcd::Sequence sequence, const std::vector<std::string>& keys) {
   const MutexLock lock(state_->mutex);
   if (state_->subscription_count++ == 0) {
     state_->stop_source = std::stop_source();
     state_->start_sequence = sequence;
-    pool_.submit([this, sequence, stop_token = state_->stop_source.get_token()] { run_watch(sequence, stop_token); });
+    state_->keys = keys;
+    pool_.submit([this, sequence, keys, stop_token = state_->stop_source.get_token()] {
+      run_watch(sequence, keys, stop_token);
+    });
   }
   return {state_.get(), [state = state_](void*) {
             const MutexLock release_lock(state->mutex);
             if (--state->subscription_count > 0) return;
             state->stop_source.request_stop();
             state->changes = {};
+            state->keys = {};
           }};
+}
+
+std::vector<std::string> ChangeFeed::get_running_keys() {
+  const MutexLock lock(state_->mutex);
+  return state_->keys;
 }
 
 std::optional<std::vector<MetadataChange>> ChangeFeed::wait_for_changes(etcd::Sequence sequence,
@@ -61,18 +71,23 @@ std::optional<std::vector<MetadataChange>> ChangeFeed::wait_for_changes(etcd::Se
   return std::nullopt;
 }
 
-void ChangeFeed::run_watch(etcd::Sequence sequence, const std::stop_token& stop_token) {
+void ChangeFeed::run_watch(etcd::Sequence sequence, const std::vector<std::string>& watched_keys,
+                           const std::stop_token& stop_token) {
   static auto& start_count = get_counter("etcd_watch_starts", "Starts of the etcd watch behind `sparsefs watch`");
   const CallContext context{Deadline::max(), Priority::kDemandRead, stop_token};
   const auto receive_changes = [&](std::span<const etcd::KeyChange> changes) {
-    sequence = changes.back().sequence;
+    sequence = std::max(sequence, changes.back().sequence);
     add_changes(changes, stop_token);
   };
+  etcd::WatchRequest request{std::string(keys::kChanges), etcd::get_prefix_end(keys::kEntries), 0, receive_changes};
+  if (!watched_keys.empty()) {
+    request = {watched_keys.front(), "", 0, receive_changes, {std::next(watched_keys.begin()), watched_keys.end()}};
+  }
   for (net::Backoff backoff; !stop_token.stop_requested(); backoff.wait(context)) {
     start_count.Increment();
     const Deadline reset_time = make_deadline(kRequestTimeout);
-    const Error error = etcd_.watch_keys(
-        {std::string(keys::kChanges), etcd::get_prefix_end(keys::kEntries), sequence, receive_changes}, context);
+    request.after_sequence = sequence;
+    const Error error = etcd_.watch_keys(request, context);
     spdlog::debug("the etcd watch ended after sequence {}: {}", sequence, error.message);
     if (SteadyClock::now() > reset_time) backoff = {};
     if (error.code != ErrorCode::kConflict) continue;
@@ -86,10 +101,16 @@ void ChangeFeed::add_changes(std::span<const etcd::KeyChange> changes, const std
   const MutexLock lock(state_->mutex);
   if (stop_token.stop_requested()) return;
   for (const etcd::KeyChange& change : changes) {
-    if (auto decoded = decode_change(change)) state_->changes.push_back(*std::move(decoded));
+    std::optional<MetadataChange> decoded = decode_change(change);
+    if (decoded && !decoded->name.empty() && !state_->keys.empty()) {
+      state_->start_sequence = std::max(state_->start_sequence, change.sequence);
+    } else if (decoded) {
+      state_->changes.push_back(*std::move(decoded));
+    }
   }
-  for (; state_->changes.size() > kMaxChangeCount; state_->changes.pop_front()) {
-    state_->start_sequence = state_->changes.front().sequence;
+  const size_t max_count = state_->keys.empty() ? kMaxChangeCount : kMaxPathChangeCount;
+  for (; state_->changes.size() > max_count; state_->changes.pop_front()) {
+    state_->start_sequence = std::max(state_->start_sequence, state_->changes.front().sequence);
   }
   state_->changed.notify_all();
 }

@@ -1,34 +1,24 @@
 #pragma once
 
-#include "metadata/watch/path_timeline.h"
-#include "metadata/watch/watched_tree.h"
+#include "metadata/watch/change_feeds.h"
+#include "metadata/watch/event_reader.h"
 
 namespace sparsefs::metadata {
-
-struct WatchEvent {
-  std::string path;  // Below the target, with a leading slash. Empty for the target itself.
-  Head head;
-  etcd::Sequence position = 0;  // This and `previous` are as in PathRevision.
-  InodeId inode_id = 0;         // That received `head`.
-  std::optional<Head> previous;
-};
 
 // Finds the revisions that a file, or the files below a directory, get. It follows the path, whichever inode has that.
 // Another object can continue from its position (journal/watch.md). Not thread-safe.
 class PathWatcher {
  public:
-  // `access_bits` is a combination of S_IROTH and S_IXOTH.
-  using AccessCheck = std::function<bool(const Permissions&, uint32_t access_bits)>;
-
   // `target` is as in WatchedTree. Without `start`, the events are those after the first read_events().
   // The head of `start` applies only to a target that is a file.
-  PathWatcher(etcd::KeyValueStore& etcd, ChangeFeed& feed, InodeId root_id, std::string target,
-              std::optional<ReaderPosition> start);
+  // `reserve_memory` receives the estimated size of this object and of the events while a read adds to them.
+  PathWatcher(etcd::KeyValueStore& etcd, ChangeFeeds& feeds, InodeId root_id, std::string target,
+              std::optional<ReaderPosition> start, MemoryCheck reserve_memory);
 
   // After the events that were returned.
   ReaderPosition get_position() const;
   bool has_target() const { return tree_.find_entry(tree_.get_target()) != nullptr; }
-  size_t get_entry_count() const { return tree_.get_entry_count(); }
+  uint64_t get_estimated_size() const { return tree_.get_estimated_size(); }
 
   // Returns once read_events() may have an event, or `context` has expired. Makes no request.
   void wait_for_change(const CallContext& context);
@@ -44,10 +34,11 @@ class PathWatcher {
                                                const CallContext& context);
 
   etcd::KeyValueStore& etcd_;
-  ChangeFeed& feed_;
+  ChangeFeeds& feeds_;
+  const MemoryCheck reserve_memory_;
   WatchedTree tree_;
   std::optional<ReaderPosition> position_;  // Its `head_sequence` counts until the first read.
-  ChangeFeed::Subscription subscription_;   // From the first read on.
+  ChangeFeeds::Subscription subscription_;  // From the first read on.
   // What has changed from the cursor until `feed_sequence_`.
   WatchedTree::Invalidation invalidation_{.subtrees = {""}};
   etcd::Sequence feed_sequence_ = 0;

@@ -26,9 +26,8 @@ constexpr size_t kMaxEventCount = 4096;
 // Of one reply. Once its events have used them up, each further one gets the minimum.
 constexpr size_t kMaxRangeCount = 65536;
 constexpr size_t kMinRangeCount = 16;
-// Of an entry of a watched tree, or of an event that waits for its reply.
-constexpr uint64_t kEstimatedItemSize = 400;
 constexpr uint64_t kMaxTotalWatchBytes = 256 * kMiB;
+constexpr uint64_t kUncheckedGrowthBytes = 64 * kKiB;
 
 std::atomic<uint64_t> total_watch_bytes = 0;
 
@@ -67,11 +66,20 @@ struct Watch {
   json names GUARDED_BY(mutex);
   json position GUARDED_BY(mutex);  // From which the next reply continues.
   std::deque<metadata::WatchEvent> events GUARDED_BY(mutex);
-  MemoryReservation memory GUARDED_BY(mutex){total_watch_bytes, kMaxTotalWatchBytes};
+  MemoryReservation memory{total_watch_bytes, kMaxTotalWatchBytes};  // Only the holder of `mutex` uses it.
+
+  uint64_t admitted_bytes = 0;  // Likewise. The last reservation that was within the limit.
+
+  // A watch that has started does not fail because the read of another is about to.
+  Status reserve_memory(uint64_t byte_count) {
+    if (memory.try_reserve(byte_count) && total_watch_bytes <= kMaxTotalWatchBytes) admitted_bytes = byte_count;
+    if (admitted_bytes > 0 && byte_count <= admitted_bytes + kUncheckedGrowthBytes) return {};
+    return make_error(ErrorCode::kTooLarge, "this watch and the others need more than the mount's limit of 256 MiB");
+  }
 };
 
 WatchQueries::WatchQueries(const Environment& environment, InodeTable& inodes)
-    : environment_(environment), inodes_(inodes), feed_(environment.services.directory_tree.get_etcd()) {}
+    : environment_(environment), inodes_(inodes), feeds_(environment.services.directory_tree.get_etcd()) {}
 
 Status WatchQueries::wait_for_event(Handle& handle, const std::stop_token& stop_token) {
   const CallContext context{make_deadline(kWaitTimeout), Priority::kDemandRead, stop_token};
@@ -96,22 +104,26 @@ Result<json> WatchQueries::run_query(Handle& handle, const Inode& directory, con
   const TimedMutexLock lock(watch.mutex, std::move(ownership));
   if (!watch.watcher || watch.names != names || watch.position != position) {
     watch.events.clear();
-    watch.watcher.emplace(environment_.services.directory_tree.get_etcd(), feed_, directory.id,
-                          TRY(decode_target(names)), start);
+    watch.watcher.emplace(environment_.services.directory_tree.get_etcd(), feeds_, directory.id,
+                          TRY(decode_target(names)), start, std::bind_front(&Watch::reserve_memory, &watch));
     watch.names = names;
     watch.position = position;
   }
-  if (watch.events.empty()) TRY(read_events(watch, caller));
-  std::optional<Error> error;
-  if (!position.contains("reply_id") && !watch.watcher->has_target()) {
-    error = {ErrorCode::kNotFound, "no such file or directory"};
-  } else if (!watch.memory.try_reserve((watch.watcher->get_entry_count() + watch.events.size()) * kEstimatedItemSize)) {
-    error = {ErrorCode::kTooLarge, "the other watches fill the mount's limit of 256 MiB"};
+  Status status = watch.events.empty() ? read_events(watch, caller) : Status();
+  if (status && !position.contains("reply_id") && !watch.watcher->has_target()) {
+    status = make_error(ErrorCode::kNotFound, "no such file or directory");
   }
-  if (!error) return take_events(watch, caller);
-  watch.watcher.reset();
-  watch.events = {};
-  return std::unexpected(*error);
+  uint64_t byte_count = watch.watcher->get_estimated_size();
+  for (const metadata::WatchEvent& event : watch.events) byte_count += metadata::estimate_event_size(event.path);
+  std::ignore = watch.reserve_memory(byte_count);  // The read has reserved at least as much.
+  if (status) return take_events(watch, caller);
+  if (status.error().code == ErrorCode::kNotFound || status.error().code == ErrorCode::kTooLarge) {
+    watch.watcher.reset();
+    watch.events = {};
+    watch.memory.release();
+    watch.admitted_bytes = 0;
+  }
+  return std::unexpected(status.error());
 }
 
 // A stat that follows an event must not be answered from before it.

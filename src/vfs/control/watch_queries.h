@@ -32,7 +32,7 @@ class WatchQueries {
 
   const Environment& environment_;
   InodeTable& inodes_;
-  metadata::ChangeFeed feed_;
+  metadata::ChangeFeeds feeds_;
 };
 
 }  // namespace sparsefs::vfs

@@ -318,10 +318,13 @@ def test_rollback_of_the_metadata_is_reported_as_a_full_read(start_cluster):
         assert next(watch).needs_full_read
 
 
-def test_watches_share_one_etcd_watch_and_make_no_request_while_idle(testbed):
+@pytest.mark.parametrize("name", ["model", "."])
+def test_watches_share_one_etcd_watch_and_make_no_request_while_idle(testbed, name):
+    """Those of one file share one, and so do those of all directories."""
     testbed.use_private_mount()
     testbed.publish_file(size=1)
-    with sparsefs.watch(testbed.local / "model", timeout=2) as watch, start_watch(testbed.local.directory) as other:
+    other_path = testbed.local / name if name == "model" else testbed.local.directory.parent
+    with sparsefs.watch(testbed.local / name, timeout=2) as watch, start_watch(other_path) as other:
         with pytest.raises(TimeoutError):
             next(watch)
         sequence = commit_bytes(testbed.remote / "model", 0, b"x")

@@ -65,6 +65,7 @@ TEST_F(LockQueueTest, EachGrantCostsAConstantNumberOfKeysAndKeepsTheOrder) {
   add_waiters(kHostCount);
   std::atomic<size_t> grant_count = 0;
   std::vector<std::future<size_t>> grant_indexes;
+  grant_indexes.reserve(kHostCount);
   for (Host& host : waiters) {
     grant_indexes.push_back(std::async(std::launch::async, [&] {
       while (!host.try_lock()) host.locks.wait_for_turn(host.wait, {});
