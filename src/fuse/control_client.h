@@ -30,6 +30,8 @@ namespace sparsefs::fuse {
 //                         see vfs/control/snapshot_queries.h
 //   {"command": "edit", ...}
 //                         see vfs/control/edit_queries.h
+//   {"command": "vote", ...}, {"command": "refresh"}
+//                         see vfs/control/rank_queries.h
 //   {"command": "watch", ...}
 //                         see vfs/control/watch_queries.h
 Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request,

@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kConcurrency = 16;
 // How long a client has to open the lease of a new edit. A wrong clock can only fail that open.
 constexpr Duration kPendingTimeout = std::chrono::minutes(10);
+constexpr const char* kCollectionAttribute = "system.sparsefs.collection";
 
 class EditCollector {
  public:
@@ -42,6 +43,7 @@ class EditCollector {
     }
     edit = TRY(read_edit(etcd_, edit.id, contexts_.make_context()));  // It may have been published since the scan.
     if (TRY(retains_previous_state(edit))) return remove_entries(edit.id, make_result_name(edit.id, edit.result_id));
+    TRY(mark_previous_state(edit));
     TRY(remove_entries(edit.id, {}));
     if (const Status status = directory_tree_.remove_directory(edit.get_entry_name(), contexts_.make_context());
         !has_error_code(status, ErrorCode::kNotFound)) {
@@ -60,6 +62,46 @@ class EditCollector {
     if (has_error_code(result, ErrorCode::kNotFound)) return false;
     if (!TRY(result).extended_attributes.contains(kPreviousAttribute)) return false;
     return TRY(directory_tree_.get_inode(result->parent, contexts_.make_context())).parent != kEditRootId;
+  }
+
+  // Readers may still hold its directories.
+  Status mark_previous_state(const Edit& edit) {
+    const auto top =
+        TRY(etcd_.get(keys::format_entry(make_result_name(edit.id, edit.result_id)), contexts_.make_context()));
+    if (!top || TRY(decode_entry(*top)).id == edit.result_id) return {};
+    for (std::vector<InodeId> ids{TRY(decode_entry(*top)).id}; !ids.empty();) {
+      std::vector<std::vector<InodeId>> subdirectory_ids(ids.size());
+      TRY(pool_.run_parallel(ids.size(), kConcurrency, [&](size_t index) -> Status {
+        subdirectory_ids[index] = TRY(mark_directory(ids[index]));
+        return {};
+      }));
+      ids = subdirectory_ids | std::views::join | std::ranges::to<std::vector>();
+    }
+    if (sleep_unless_stopped(kCollectionMarkDelay, contexts_.get_stop_token())) return {};
+    return make_error(ErrorCode::kCancelled, "the collection of {} was stopped", format_edit_name(edit.id));
+  }
+
+  // Returns the subdirectories.
+  Result<std::vector<InodeId>> mark_directory(InodeId id) {
+    const CallContext context = contexts_.make_context();
+    while (true) {
+      StoredInode stored = TRY(read_inode(etcd_, id, 0, context));
+      if (!stored.inode.extended_attributes.emplace(kCollectionAttribute, "").second) break;
+      const etcd::Put put = make_attributes_put(stored.inode);
+      if (TRY(etcd_.execute({{etcd::require_mod_revision(put.key, stored.attributes_revision)}, {put}}, context))
+              .succeeded)
+        break;
+    }
+    return etcd::retry_while_compacted(context, [&]() -> Result<std::vector<InodeId>> {
+      std::vector<InodeId> ids;
+      const std::string prefix = keys::format_prefix(keys::kSubdirectories, id);
+      const auto add_id = [&](const etcd::KeyValue& key) -> Status {
+        ids.push_back(TRY(keys::parse_number(key.key, prefix)));
+        return {};
+      };
+      TRY(etcd_.scan(prefix, 0, add_id, context));
+      return ids;
+    });
   }
 
   struct Directory {
@@ -144,6 +186,8 @@ Status collect_edits(etcd::KeyValueStore& etcd, Timestamp min_result_time, const
   const auto directory_tree = TRY(Namespace::open(etcd, contexts.make_context()));
   return EditCollector(*directory_tree, contexts).collect_edits(edits, get_wall_time());
 }
+
+bool is_being_collected(const Inode& directory) { return directory.extended_attributes.contains(kCollectionAttribute); }
 
 Result<bool> is_in_previous_state(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context) {
   // An entry of an edit's directory is a part or a previous state.

@@ -55,6 +55,20 @@ Result<bool> put_replacement_marks(etcd::KeyValueStore& etcd, const Edit& edit, 
   return true;
 }
 
+Result<bool> is_replaced(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence sequence, const CallContext& context) {
+  const auto marks =
+      TRY(etcd.execute({.on_success = {etcd::make_prefix_get(format_replacement_marks(id), sequence)}}, context));
+  for (const etcd::KeyValue& key : marks.results.at(0)) {
+    const ReplacementMark mark = TRY(decode_mark(key));
+    const etcd::Get get{.key = keys::format_entry(make_result_name(mark.edit_id, mark.result_id)),
+                        .revision = sequence};
+    const auto entries = TRY(etcd.execute({.on_success = {get}}, context)).results.at(0);
+    if (!mark.has_outside_link && !entries.empty() && TRY(decode_entry(entries.front())).id != mark.result_id)
+      return true;
+  }
+  return false;
+}
+
 // The exchange is conditional on the entry of the result, and gives that entry to the replaced tree.
 Status revoke_replacement_marks(etcd::KeyValueStore& etcd, std::span<const etcd::KeyValue> marks,
                                 const CallContext& context) {

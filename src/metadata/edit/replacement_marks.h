@@ -18,6 +18,9 @@ std::string format_replacement_marks(InodeId id);
 Result<bool> put_replacement_marks(etcd::KeyValueStore& etcd, const Edit& edit, const TreeState& tree,
                                    const ContextFactory& contexts);
 
+// Whether an edit had exchanged the tree of inode `id` by `sequence`, and the inode had no name outside it.
+Result<bool> is_replaced(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence sequence, const CallContext& context);
+
 // Deletes `marks`, and fails the attempts of their edits that have been planned. A concurrent change can leave a mark.
 // Fails with kStale if an edit has replaced the inode.
 Status revoke_replacement_marks(etcd::KeyValueStore& etcd, std::span<const etcd::KeyValue> marks,

@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "etcd/compaction_retry.h"
 #include "metadata/edit/edit_names.h"
+#include "metadata/edit/lineage.h"
 #include "metadata/history/history_copy.h"
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
@@ -44,10 +45,27 @@ struct ClonePlan {
   std::vector<NewLink> links;
 };
 
+// A working copy remembers the lineages of its source. A result continues only those of the tree that it replaces.
+void set_lineage(const CloneRequest& request, const std::set<InodeId>& replaced_lineage_ids, const Inode& source,
+                 const TreeEntry* predecessor, Inode& clone) {
+  clear_lineage_id(clone);
+  if (!request.needs_distinct_sequences || replaced_lineage_ids.contains(get_lineage_id(source))) {
+    set_lineage_id(clone, get_lineage_id(source));
+  } else if (S_ISDIR(clone.mode) && predecessor != nullptr) {
+    set_lineage_id(clone, get_lineage_id(predecessor->inode));
+  }
+}
+
 void add_tree(const CloneRequest& request, ClonePlan& plan) {
   std::vector<std::pair<InodeId, Policy>> clones;  // By entry.
   std::map<InodeId, NewLink> first_links;          // By the ID of the source.
   const std::vector<const TreeEntry*> predecessors = match_entries(request.tree, request.predecessor);
+  std::set<InodeId> replaced_lineage_ids;
+  for (const TreeEntry& entry : request.predecessor.entries) {
+    // A file that was moved out of a working copy must not join the lineage of that copy's source.
+    if (!find_reference_directory(entry.inode) || find_reference_directory(request.predecessor.entries.front().inode))
+      replaced_lineage_ids.insert(get_lineage_id(entry.inode));
+  }
   for (const TreeEntry& entry : request.tree.entries) {
     const bool is_top = clones.empty();
     const EntryName name = is_top ? request.name : EntryName{clones[entry.parent_index].first, entry.name};
@@ -59,6 +77,7 @@ void add_tree(const CloneRequest& request, ClonePlan& plan) {
     inode.head = {inode.head.revision};
     inode.ctime = get_wall_time();
     inode.policy = compute_inherited_policy(inode, is_top ? request.parent_policy : clones[entry.parent_index].second);
+    set_lineage(request, replaced_lineage_ids, entry.inode, predecessors[clones.size()], inode);
     clones.emplace_back(inode.id, inode.policy);
     if (const auto [first, is_new] = first_links.emplace(entry.inode.id, NewLink{inode.id, name}); !is_new) {
       plan.links.push_back({first->second.id, name, first->second.name});
@@ -182,6 +201,8 @@ struct GroupWriter {
     const bool has_commit =
         record.entry.head.revision.size > 0 || !created.request->tree.entries[created.index].history_key.empty();
     add_creation_writes(created.name, created.inode, update.writes, has_commit ? &record : nullptr);
+    if (const auto key = format_lineage_key(created.inode); key && !find_reference_directory(created.inode))
+      update.writes.emplace_back(etcd::Put{*key});
     copies.erase(copies.begin(), copies.begin() + add_entry_copies(copies, kMaxWriteCount, update));
     return creation;
   }

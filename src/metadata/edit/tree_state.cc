@@ -7,6 +7,8 @@
 #include "base/hash.h"
 #include "etcd/compaction_hold.h"
 #include "metadata/backup/snapshots.h"
+#include "metadata/edit/edit_collection.h"
+#include "metadata/edit/lineage.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 
@@ -32,6 +34,10 @@ Result<TreeState> scan_tree(etcd::KeyValueStore& etcd, InodeId id, const CallCon
 
   const auto add_entry = [&](size_t parent_index, const std::string& name, InodeId entry_id) -> Status {
     StoredInode stored = TRY(decode_inode(entry_id, inode_keys[entry_id], 0));
+    if (is_being_collected(stored.inode)) {
+      return make_error(ErrorCode::kNotFound, "edits have replaced directory {}, which is no longer retained",
+                        entry_id);
+    }
     tree.entries.push_back(
         {parent_index, name, std::move(stored.inode),
          stored.head_commit_id.empty() ? "" : keys::format_history_entry(entry_id, stored.head_commit_id)});
@@ -75,9 +81,11 @@ Result<TreeState> read_tree_state(etcd::KeyValueStore& etcd, InodeId id, const C
 
 std::vector<const TreeEntry*> match_entries(const TreeState& tree, const TreeState& other) {
   std::map<EntryName, const TreeEntry*> other_entries;
+  std::map<InodeId, const TreeEntry*> lineage_entries;
   for (size_t index = 0; index < other.entries.size(); ++index) {
     const TreeEntry& entry = other.entries[index];
     other_entries[{index == 0 ? 0 : other.entries[entry.parent_index].inode.id, entry.name}] = &entry;
+    lineage_entries.emplace(get_lineage_id(entry.inode), &entry);
   }
   std::vector<const TreeEntry*> matches;
   for (const TreeEntry& entry : tree.entries) {
@@ -85,7 +93,8 @@ std::vector<const TreeEntry*> match_entries(const TreeState& tree, const TreeSta
     const auto found = other_entries.find({parent == nullptr ? 0 : parent->inode.id, entry.name});
     const bool is_match =
         found != other_entries.end() && (found->second->inode.mode & S_IFMT) == (entry.inode.mode & S_IFMT);
-    matches.push_back(is_match ? found->second : nullptr);
+    const auto renamed = lineage_entries.find(get_lineage_id(entry.inode));
+    matches.push_back(is_match ? found->second : renamed != lineage_entries.end() ? renamed->second : nullptr);
   }
   return matches;
 }

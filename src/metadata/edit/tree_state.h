@@ -30,7 +30,8 @@ struct TreeState {
 // Fails with kTooLarge beyond kMaxTreeEntryCount. Each request has the whole timeout of `context`.
 Result<TreeState> read_tree_state(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context);
 
-// For each entry of `tree`, the entry that has the same path and file type in `other`, or null.
+// For each entry of `tree`, the entry that has the same path and file type in `other`, or else the one
+// of its lineage, or null. Below a directory that was renamed, the path is that from the directory's match.
 std::vector<const TreeEntry*> match_entries(const TreeState& tree, const TreeState& other);
 
 }  // namespace sparsefs::metadata

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "metadata/edit/lineage.h"
 #include "metadata/edit/replacement_marks.h"
 #include "metadata/history/retention.h"
 #include "metadata/history/unsynced_writes.h"
@@ -224,6 +225,7 @@ Status NamespaceTransaction::drop_link(Inode& inode, InodeId successor_id) {
   add_write(etcd::make_prefix_delete(keys::format_prefix(keys::kInodes, inode.id)));
   if (etcd_.get_format_version() >= kMinEditFormatVersion)
     add_write(etcd::make_prefix_delete(format_replacement_marks(inode.id)));
+  if (const auto key = format_lineage_key(inode)) add_write(etcd::Delete{*key});
   if (S_ISREG(inode.mode)) {
     add_write(etcd::make_prefix_delete(keys::format_prefix(keys::kCommitWaiters, inode.id)));
     add_unsynced_write_deletion(etcd_, inode.id, writes_);

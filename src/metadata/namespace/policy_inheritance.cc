@@ -6,6 +6,7 @@
 
 #include "base/context_factory.h"
 #include "metadata/edit/edit_names.h"
+#include "metadata/edit/lineage.h"
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
 #include "metadata/namespace/link_parents.h"
@@ -143,7 +144,7 @@ bool inherit_policy(NamespaceTransaction& transaction, Inode& inode, const Polic
   const Policy policy = compute_inherited_policy(inode, parent_policy);
   if (std::exchange(inode.policy, policy) == policy) return false;
   // It may have left an edit.
-  inode.extended_attributes.erase(kReferenceAttribute);
+  if (inode.extended_attributes.erase(kReferenceAttribute) > 0) clear_lineage_id(inode);
   if (S_ISREG(inode.mode)) inode.extended_attributes.erase(kWorkingCopyAttribute);
   if (S_ISDIR(inode.mode)) transaction.add_write(etcd::Put{keys::format_policy_update(inode.id)});
   return true;

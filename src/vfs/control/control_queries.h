@@ -35,7 +35,8 @@ class ControlQueries {
   Result<nlohmann::json> describe_holders(const nlohmann::json& inode_id, bool includes_unsynced_writes,
                                           const Caller& caller, const CallContext& context);
   Result<nlohmann::json> describe_differences(InodeId inode_id, const nlohmann::json& from, const nlohmann::json& to,
-                                              const nlohmann::json& offset, const CallContext& context);
+                                              const nlohmann::json& offset, const Caller& caller,
+                                              const CallContext& context);
   Result<nlohmann::json> restore_revision(Handle& handle, InodeId inode_id, const nlohmann::json& sequence,
                                           const Caller& caller, const CallContext& context);
 

@@ -1,7 +1,10 @@
 #include "vfs/control/snapshot_view.h"
 
+#include <ranges>
+
 #include "maintenance/backup/snapshot_manager.h"
 #include "metadata/edit/edit_collection.h"
+#include "metadata/edit/lineage.h"
 #include "vfs/inode/inode_description.h"
 #include "vfs/names/permission_checker.h"
 
@@ -24,10 +27,10 @@ std::optional<EntryName> find_original_name(const maintenance::SnapshotTree& tre
   return EntryName{component == path.begin() ? metadata::kRootInodeId : std::prev(component)->id, component->name};
 }
 
-// Returns inode `id` of `tree` as it is now, or the inode at its path if it was removed or an edit has replaced its
-// directory.
-Result<Inode> find_successor(metadata::Namespace& directory_tree, const maintenance::SnapshotTree& tree, InodeId id,
-                             const CallContext& context) {
+// Returns inode `id` of `tree` as it is now, or nothing if only its path can lead to a successor.
+Result<std::optional<Inode>> find_present_inode(metadata::Namespace& directory_tree,
+                                                const maintenance::SnapshotTree& tree, InodeId id,
+                                                const CallContext& context) {
   Result<Inode> present = directory_tree.get_inode(id, context);
   const std::optional<EntryName> name = find_original_name(tree, id);
   if (!name) return present;
@@ -40,9 +43,23 @@ Result<Inode> find_successor(metadata::Namespace& directory_tree, const maintena
     const InodeId successor_id = TRY(metadata::find_present_directory(directory_tree.get_etcd(), id, context));
     if (successor_id != 0) return directory_tree.get_inode(successor_id, context);
   }
-  const Inode parent = TRY(find_successor(directory_tree, tree, name->parent, context));
-  if (!S_ISDIR(parent.mode)) return make_error(ErrorCode::kNotFound, "a file has replaced directory {}", name->parent);
-  return directory_tree.lookup({parent.id, name->name}, context);
+  return std::nullopt;
+}
+
+// Returns inode `id` of `tree` as it is now, or the inode at its path if it was removed or an edit has replaced its
+// directory.
+Result<Inode> find_successor(metadata::Namespace& directory_tree, const maintenance::SnapshotTree& tree, InodeId id,
+                             const CallContext& context) {
+  std::vector<EntryName> names;
+  std::optional<Inode> inode;
+  for (; !(inode = TRY(find_present_inode(directory_tree, tree, id, context))); id = names.back().parent) {
+    names.push_back(find_original_name(tree, id).value());
+  }
+  for (const EntryName& name : names | std::views::reverse) {
+    if (!S_ISDIR(inode->mode)) return make_error(ErrorCode::kNotFound, "a file has replaced directory {}", name.parent);
+    inode = TRY(directory_tree.lookup({inode->id, name.name}, context));
+  }
+  return *inode;
 }
 
 }  // namespace
@@ -139,8 +156,12 @@ Status SnapshotView::check_present_access(const Inode& inode, uint32_t access_bi
   const Result<Inode> successor = find_successor(directory_tree_, *tree, inode.id, contexts.make_context());
   TRY(check_access(successor));
   if (successor && successor->id == inode.id) return {};
-  // A file may have been moved out of its directory before an edit replaced that.
-  return check_access(directory_tree_.get_inode(inode.id, contexts.make_context()));
+  // It may have been renamed before, in or after an edit of its directory.
+  for (const Inode& present :
+       TRY(metadata::list_present_inodes(directory_tree_.get_etcd(), inode, contexts.make_context()))) {
+    TRY(check_access(present));
+  }
+  return {};
 }
 
 Result<metadata::PinnedInode> SnapshotView::pin_file(const Inode& inode, const CallContext& context) {

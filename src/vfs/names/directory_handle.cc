@@ -1,6 +1,7 @@
 #include "vfs/names/directory_handle.h"
 
 #include "metadata/log_keys.h"
+#include "vfs/names/replaced_directory.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -122,7 +123,13 @@ Status DirectoryHandle::fetch_next_page(const Caller& caller) {
     page_.erase(page_.begin(), page_.begin() + std::min(page_index_ - kDotEntryCount, page_.size()));
     is_at_end_ = true;
   } else {
-    page_ = TRY(read_stored_page(caller));
+    Result<std::vector<metadata::DirectoryEntry>> page = read_stored_page(caller);
+    if (page || page.error().code == ErrorCode::kNotFound) {
+      TRY(check_directory_not_collected(directory_tree_, clock_, inodes_, get_node(),
+                                        contexts_.make_caller_context(caller.stop_token)));
+    }
+    if (!page) return std::unexpected(page.error());
+    page_ = *std::move(page);
     is_at_end_ = page_.empty();
     if (!is_at_end_) last_name_ = page_.back().name;
     if (page_.size() == metadata::kDirectoryPageSize && page_memory_.try_reserve(0)) {

@@ -5,6 +5,7 @@
 #include "vfs/flush/copy_fallback_guard.h"
 #include "vfs/flush/file_committer.h"
 #include "vfs/flush/first_save.h"
+#include "vfs/names/replaced_directory.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -44,7 +45,8 @@ NameResolver::NameResolver(const Environment& environment, InodeTable& inodes, N
       history_(history),
       committer_(committer),
       copy_guard_(copy_guard),
-      relocator_(environment, inodes) {}
+      relocator_(environment, inodes),
+      cached_paths_(environment) {}
 
 Result<InodeDescription> NameResolver::lookup_entry(KernelInodeId parent_id, std::string_view name,
                                                     const Caller& caller) {
@@ -60,8 +62,14 @@ Result<InodeDescription> NameResolver::lookup_entry(KernelInodeId parent_id, std
                         contexts_.make_caller_context(caller.stop_token),
                         edit_name ? std::nullopt : std::optional(inodes_.get_inode(*parent).policy)};
   relocator_.prepare_lookup(caller.thread_id, request.context);
-  const InodeDescription description =
-      TRY(request.call == PathCall::kAttributeRead ? lookup_for_attributes(request) : resolve_name(request));
+  Result<InodeDescription> result =
+      request.call == PathCall::kAttributeRead ? lookup_for_attributes(request) : resolve_name(request);
+  if (has_error_code(result, ErrorCode::kNotFound)) {
+    // After ESTALE, the kernel resolves the path again.
+    if (request.call == PathCall::kAttributeRead) TRY(cached_paths_.check_steps(caller.thread_id, request.context));
+    if (!edit_name) TRY(check_directory_not_collected(directory_tree_, clock_, inodes_, parent, request.context));
+  }
+  const InodeDescription description = TRY(std::move(result));
   if (S_ISDIR(description.attributes.st_mode))
     relocator_.record_lookup(inodes_.get_node(description.id), caller.thread_id);
   return description;
@@ -69,7 +77,13 @@ Result<InodeDescription> NameResolver::lookup_entry(KernelInodeId parent_id, std
 
 // The name of an open file keeps its attributes while the metadata is unreachable.
 Result<InodeDescription> NameResolver::lookup_for_attributes(Request request) {
-  if (const auto description = inodes_.get_names().lookup_cached_name(request.name)) return *description;
+  if (const auto description = cached_paths_.may_use_cache(request.thread_id)
+                                   ? inodes_.get_names().lookup_cached_name(request.name)
+                                   : std::nullopt) {
+    if (S_ISDIR(description->attributes.st_mode) || S_ISLNK(description->attributes.st_mode))
+      cached_paths_.record_step(request.thread_id, request.name, description->attributes.st_ino);
+    return *description;
+  }
   if (inodes_.get_names().find_open_node(request.name)) {
     const CallContext context = std::exchange(request.context, request.context.with_timeout(options_.cache_timeout));
     auto description = resolve_name(request);

@@ -2,6 +2,7 @@
 
 #include "vfs/control/history_view.h"
 #include "vfs/flush/close_detector.h"
+#include "vfs/names/cached_path_table.h"
 #include "vfs/names/directory_relocator.h"
 #include "vfs/names/lookup_history.h"
 #include "vfs/names/path_prefetcher.h"
@@ -62,6 +63,7 @@ class NameResolver {
   FileCommitter& committer_;
   CopyFallbackGuard& copy_guard_;
   DirectoryRelocator relocator_;
+  CachedPathTable cached_paths_;
 };
 
 }  // namespace sparsefs::vfs
