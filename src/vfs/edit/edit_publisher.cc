@@ -14,6 +14,7 @@
 #include "vfs/edit/target_path.h"
 #include "vfs/edit/working_copies.h"
 #include "vfs/edit/write_settler.h"
+#include "vfs/flush/file_committer.h"
 #include "vfs/inode/inode_table.h"
 #include "vfs/names/name_locks.h"
 
@@ -178,8 +179,23 @@ Result<InodeId> create_result(const EditCall& call, std::span<const Part> parts,
   return id;
 }
 
+struct InheritedHead {
+  InodeId predecessor_id = 0;
+  InodeId id = 0;
+  InodeId directory_id = 0;
+};
+
+std::vector<InheritedHead> list_inherited_heads(const TreeState& target, const TreeState& result) {
+  std::vector<InheritedHead> heads;
+  for (const auto& [entry, match] : std::views::zip(result.entries, metadata::match_entries(result, target))) {
+    if (match != nullptr && S_ISREG(entry.inode.mode) && entry.inode.head.sequence == match->inode.head.sequence)
+      heads.push_back({match->inode.id, entry.inode.id, result.entries[entry.parent_index].inode.id});
+  }
+  return heads;
+}
+
 // Must follow the reads of each attempt of the exchange, so that any later change of the tree fails that attempt.
-Status prepare_exchange(const EditCall& call, InodeId target_id) {
+Result<std::vector<InheritedHead>> prepare_exchange(const EditCall& call, InodeId target_id) {
   const auto check_unchanged = [&](const TreeState& tree) -> Status {
     if (tree.compute_hash() == call.edit.tree_hash) return {};
     return make_error(ErrorCode::kStale, "the tree has changed");
@@ -191,7 +207,8 @@ Status prepare_exchange(const EditCall& call, InodeId target_id) {
   TRY(check_protected_entries(call, tree, result));
   TRY(metadata::record_directory_successors(call.etcd, tree, result, call.make_context()));
   // Writers must not starve an edit that replaces their changes, so that one marks the tree after the exchange.
-  return call.edit.replaces_head ? Status() : check_unchanged(TRY(mark_tree(call, call.edit, std::move(tree))));
+  if (!call.edit.replaces_head) TRY(check_unchanged(TRY(mark_tree(call, call.edit, tree))));
+  return list_inherited_heads(tree, result);
 }
 
 // With `is_first_call`, no other call can have sent the rename.
@@ -199,6 +216,7 @@ Result<PathConditions> rename_result(const EditCall& call, const std::optional<I
   const metadata::Edit& edit = call.edit;
   const CallContext context = call.make_context();
   Result<PathConditions> path = PathConditions();
+  std::vector<InheritedHead> inherited_heads;
   // An error other than kConflict ends the attempts of the rename.
   const auto make_fence = [&](std::span<const Inode> inodes) -> Result<std::vector<etcd::Compare>> {
     if (inodes.front().id != edit.result_id || (target && inodes.back().id != target->id)) {
@@ -206,7 +224,7 @@ Result<PathConditions> rename_result(const EditCall& call, const std::optional<I
     }
     TRY(metadata::check_edit_is_live(call.etcd, edit, context));
     TRY(call.check_target(target ? std::optional(inodes.back()) : std::nullopt));
-    if (target) TRY(prepare_exchange(call, target->id));
+    if (target) inherited_heads = TRY(prepare_exchange(call, target->id));
     path = check_target_path(call);
     if (has_error_code(path, ErrorCode::kConflict)) return make_error(ErrorCode::kStale, "the path has changed");
     std::vector<etcd::Compare> conditions = TRY(path).conditions;
@@ -219,7 +237,11 @@ Result<PathConditions> rename_result(const EditCall& call, const std::optional<I
       call.directory_tree.rename(metadata::make_result_name(edit.id, edit.result_id), edit.target,
                                  target ? metadata::RenameMode::kExchange : metadata::RenameMode::kNoReplace, context,
                                  nullptr, {.make_fence = make_fence});
-  if (result) supersede_replaced_reader(call, edit.result_id);
+  if (result) {
+    supersede_replaced_reader(call, edit.result_id);
+    for (const auto& [predecessor_id, id, directory_id] : inherited_heads)
+      call.mount.committer.get_discards().move_entry(predecessor_id, id, directory_id);
+  }
   call.mount.inodes.get_names().record_name_change(edit.target);
   if (!has_error_code(result, ErrorCode::kStale) && !has_error_code(result, ErrorCode::kExists) &&
       !has_error_code(result, ErrorCode::kNotFound)) {

@@ -6,6 +6,7 @@
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
 #include "metadata/namespace/subtree_files.h"
+#include "metadata/records.h"
 #include "metadata/session/pin_registry.h"
 #include "net/retry.h"
 #include "vfs/flush/file_committer.h"
@@ -20,6 +21,7 @@ namespace keys = metadata::keys;
 // that has crashed with unsynced writes.
 constexpr Duration kCloseTimeout{10000};
 constexpr size_t kFilesPerRead = 32;
+constexpr size_t kMaxLocatedFileCount = 64;
 
 std::set<InodeId> list_ids(std::span<const EditedFile> files) {
   return files | std::views::transform(&EditedFile::id) | std::ranges::to<std::set>();
@@ -71,6 +73,46 @@ Status flush_local_files(const EditCall& call, const std::set<InodeId>& ids) {
     return committer.flush_node(*nodes[index], call.caller);
   }));
   return check_discards();
+}
+
+// Returns nothing unless `name` is the only name of file `id`.
+Result<std::optional<bool>> is_name_in_part(const EditCall& call, const EntryName& name, InodeId id,
+                                            uint64_t part_index) {
+  const std::optional<Inode> inode = name.name.empty() ? std::nullopt : TRY(call.find_inode(name));
+  if (!inode || inode->id != id || inode->link_count != 1) return std::nullopt;
+  const CallContext context = call.make_context();
+  for (InodeId parent_id = name.parent; parent_id != call.edit.get_part_id(part_index);) {
+    if (parent_id == metadata::kRootInodeId) return false;
+    // get_inode() would count the subdirectories, of which there can be one for each rank.
+    etcd::Transaction read;
+    const auto inode_keys = read.add_get(metadata::make_inode_get(parent_id));
+    const auto result = TRY(call.etcd.execute(read, context));
+    if (result.get_keys(inode_keys).empty()) return std::nullopt;
+    parent_id = TRY(metadata::decode_inode(parent_id, result.get_keys(inode_keys), 0)).inode.parent;
+  }
+  return true;
+}
+
+// Returns a set with each file of the part that this host may have to flush, or has discarded writes to, and with no
+// file outside the part. Every rank asks, so it lists the part only if the names of those files do not tell.
+Result<std::set<InodeId>> find_local_files(const EditCall& call, uint64_t part_index) {
+  std::map<InodeId, EntryName> names;
+  for (const KernelInodePointer& node : call.mount.inodes.list_open_nodes()) {
+    if (node->is_virtual()) continue;
+    const InodeState state = call.mount.inodes.get_state(*node);
+    if (call.may_have_changes(*node) || !call.mount.committer.list_writable_nodes(state.inode.id).empty())
+      names[state.inode.id] = state.last_name;
+  }
+  // A file that has left the open nodes has its entry by now. An entry has no name, and is rare.
+  bool needs_listing = names.size() > kMaxLocatedFileCount || !call.mount.committer.get_discards().list_files().empty();
+  std::set<InodeId> ids;
+  for (const auto& [id, name] : names) {
+    if (needs_listing) break;
+    const std::optional<bool> is_in_part = TRY(is_name_in_part(call, name, id, part_index));
+    needs_listing = !is_in_part;
+    if (is_in_part.value_or(false)) ids.insert(id);
+  }
+  return needs_listing ? list_ids(TRY(list_part_files(call, part_index))) : ids;
 }
 
 // Waits until the files are closed on every other mount that has not synced their parts.
@@ -180,7 +222,7 @@ Status sync_part(const EditCall& call, uint64_t part_index) {
                       call.edit.part_count);
   }
   const std::string member = std::format("{}/{}", part_index, TRY(read_session_id(call)));
-  TRY(flush_local_files(call, list_ids(TRY(list_part_files(call, part_index)))));
+  TRY(flush_local_files(call, TRY(find_local_files(call, part_index))));
   return metadata::add_edit_members(call.etcd, call.edit, metadata::EditSet::kSyncedParts, {&member, 1},
                                     call.make_context());
 }

@@ -180,6 +180,17 @@ Status DiscardTable::move_to_replacements(const std::optional<metadata::EntryNam
   return {};
 }
 
+void DiscardTable::move_entry(InodeId inode_id, InodeId successor_id, InodeId directory_id) {
+  MutexLock lock(mutex_);
+  if (!entries_.contains(inode_id)) return;
+  DiscardEntry entry = entries_.at(inode_id);
+  entry.directory_id = directory_id;
+  add_entry(successor_id, std::move(entry));
+  for (auto& closer : list_closers(inode_id)) closers_.emplace(successor_id, std::move(closer));
+  store_record(successor_id);
+  erase_entry(inode_id);
+}
+
 void DiscardTable::add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal,
                                   std::optional<KernelInodeId> mapped_node_id,
                                   std::optional<DiscardLog::Target> target) {

@@ -54,6 +54,8 @@ class DiscardTable {
   // `name`. Without it, checks every entry.
   Status move_to_replacements(const std::optional<metadata::EntryName>& name, const CallContext& context)
       EXCLUDES(mutex_);
+  // Follows an edit that has given the head of `inode_id` to a new inode in directory `directory_id`.
+  void move_entry(InodeId inode_id, InodeId successor_id, InodeId directory_id) EXCLUDES(mutex_);
   // A crash between these two calls is a discard. The calls for one file may overlap. With `mapped_node_id`, the
   // only changes are possible stores to a mapping of that node.
   void add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal,
