@@ -19,40 +19,54 @@ constexpr size_t kConcurrency = 16;
 constexpr Duration kPendingTimeout = std::chrono::minutes(10);
 constexpr const char* kCollectionAttribute = "system.sparsefs.collection";
 
+// Collects one edit. A metadata restore can bring its trees back to life, and creates its record anew. So every update
+// is conditional on that record, and fails with kNotFound after a restore.
 class EditCollector {
  public:
-  EditCollector(Namespace& directory_tree, const ContextFactory& contexts)
-      : directory_tree_(directory_tree), etcd_(directory_tree.get_etcd()), contexts_(contexts) {}
+  EditCollector(Namespace& directory_tree, ThreadPool& pool, const etcd::KeyValue& record,
+                const ContextFactory& contexts)
+      : directory_tree_(directory_tree),
+        etcd_(directory_tree.get_etcd()),
+        pool_(pool),
+        has_same_record_(etcd::require_create_revision(record.key, record.create_revision)),
+        contexts_(contexts) {}
 
-  Status collect_edits(std::span<const Edit> edits, Timestamp now) {
-    return pool_.run_parallel(edits.size(), kConcurrency, [&](size_t index) {
-      // Another collector was first, or an orphaned process still creates files. The next pass sees what is left.
-      const Status status = collect_edit(edits[index], now);
-      return has_error_code(status, ErrorCode::kNotFound) || has_error_code(status, ErrorCode::kNotEmpty) ? Status()
-                                                                                                          : status;
-    });
-  }
-
- private:
   Status collect_edit(Edit edit, Timestamp now) {
     static auto& collected_count = get_counter("collected_edits", "Ended or abandoned edits that were removed");
     if (TRY(etcd_.get(edit.get_lease_key(), contexts_.make_context()))) {
       if (edit.start_sequence == 0 && now < edit.time + kPendingTimeout) return {};
       const auto has_no_pin = etcd::require_no_keys(keys::format_prefix(keys::kReaders, edit.get_lease_id()));
-      if (!TRY(end_edit(etcd_, edit, {has_no_pin}, contexts_.make_context()))) return {};
+      if (!TRY(end_edit(etcd_, edit, {has_no_pin, has_same_record_}, contexts_.make_context()))) return {};
     }
     edit = TRY(read_edit(etcd_, edit.id, contexts_.make_context()));  // It may have been published since the scan.
     if (TRY(retains_previous_state(edit))) return remove_entries(edit.id, make_result_name(edit.id, edit.result_id));
     TRY(mark_previous_state(edit));
     TRY(remove_entries(edit.id, {}));
-    if (const Status status = directory_tree_.remove_directory(edit.get_entry_name(), contexts_.make_context());
-        !has_error_code(status, ErrorCode::kNotFound)) {
+    if (const Status status = remove_directory(edit.get_entry_name()); !has_error_code(status, ErrorCode::kNotFound)) {
       TRY(status);
     }
-    const etcd::Transaction deletion{{etcd::require_absent(keys::format_attributes(edit.id))},
+    const etcd::Transaction deletion{{etcd::require_absent(keys::format_attributes(edit.id)), has_same_record_},
                                      {etcd::make_prefix_delete(edit.get_key_prefix())}};
     if (TRY(etcd_.execute(deletion, contexts_.make_context())).succeeded) collected_count.Increment();
     return {};
+  }
+
+ private:
+  Status check_record() {
+    if (TRY(etcd_.execute({{has_same_record_}}, contexts_.make_context())).succeeded) return {};
+    return make_error(ErrorCode::kNotFound, "the edit was collected, or the metadata was restored");
+  }
+
+  CallerLocks make_fence() {
+    return {.make_fence = [this, is_first_attempt = true](
+                              std::span<const Inode> /*inodes*/) mutable -> Result<std::vector<etcd::Compare>> {
+      if (!std::exchange(is_first_attempt, false)) TRY(check_record());
+      return std::vector{has_same_record_};
+    }};
+  }
+
+  Status remove_directory(const EntryName& name) {
+    return directory_tree_.remove_directory(name, contexts_.make_context(), nullptr, make_fence());
   }
 
   // A result is in the directory of an edit until it is published, and again once a later edit has replaced it.
@@ -88,9 +102,10 @@ class EditCollector {
       StoredInode stored = TRY(read_inode(etcd_, id, 0, context));
       if (!stored.inode.extended_attributes.emplace(kCollectionAttribute, "").second) break;
       const etcd::Put put = make_attributes_put(stored.inode);
-      if (TRY(etcd_.execute({{etcd::require_mod_revision(put.key, stored.attributes_revision)}, {put}}, context))
-              .succeeded)
-        break;
+      const etcd::Transaction update{
+          {etcd::require_mod_revision(put.key, stored.attributes_revision), has_same_record_}, {put}};
+      if (TRY(etcd_.execute(update, context)).succeeded) break;
+      TRY(check_record());
     }
     return etcd::retry_while_compacted(context, [&]() -> Result<std::vector<InodeId>> {
       std::vector<InodeId> ids;
@@ -125,7 +140,7 @@ class EditCollector {
       const std::span<Directory> batch = std::span(stack).last(count);
       std::vector<std::vector<Directory>> subdirectories(count);
       TRY(pool_.run_parallel(count, kConcurrency, [&](size_t index) -> Status {
-        if (has_no_files) return directory_tree_.remove_directory(batch[index].name, contexts_.make_context());
+        if (has_no_files) return remove_directory(batch[index].name);
         subdirectories[index] = TRY(remove_files(batch[index].id, kept_name));
         batch[index].has_no_files = true;
         return {};
@@ -139,7 +154,7 @@ class EditCollector {
   // Returns the subdirectories, which are all that remains.
   Result<std::vector<Directory>> remove_files(InodeId id, const EntryName& kept_name) {
     // The marks of a replaced directory refuse the removal of its entries.
-    TRY(etcd_.execute({.on_success = {etcd::make_prefix_delete(format_replacement_marks(id))}},
+    TRY(etcd_.execute({{has_same_record_}, {etcd::make_prefix_delete(format_replacement_marks(id))}},
                       contexts_.make_context()));
     std::vector<Directory> subdirectories;
     etcd::Get page = etcd::make_prefix_get(keys::format_entry({id}));
@@ -154,7 +169,7 @@ class EditCollector {
         if (entry.is_directory && name != kept_name) subdirectories.push_back({name, entry.id});
       }
       TRY(pool_.run_parallel(names.size(), kConcurrency, [&](size_t index) -> Status {
-        TRY(directory_tree_.unlink(names[index], contexts_.make_context()));
+        TRY(directory_tree_.unlink(names[index], contexts_.make_context(), nullptr, make_fence()));
         return {};
       }));
       if (entries.size() < page.limit) return subdirectories;
@@ -164,27 +179,36 @@ class EditCollector {
 
   Namespace& directory_tree_;
   etcd::KeyValueStore& etcd_;
+  ThreadPool& pool_;
+  const etcd::Compare has_same_record_;
   const ContextFactory& contexts_;
-  ThreadPool pool_{"collect-edits", kConcurrency};
 };
 
 }  // namespace
 
 Status collect_edits(etcd::KeyValueStore& etcd, Timestamp min_result_time, const CallContext& context) {
   const ContextFactory contexts(context);
-  std::vector<Edit> edits;
+  std::vector<std::pair<Edit, etcd::KeyValue>> edits;  // Each with its record.
   const auto add_edit = [&](const etcd::KeyValue& key) -> Status {
-    if (key.key.ends_with("/record")) edits.push_back(TRY(decode_edit(key)));
+    if (!key.key.ends_with("/record")) return {};
+    const Edit edit = TRY(decode_edit(key));
+    if (edit.result_id == 0 || edit.time >= min_result_time) edits.emplace_back(edit, key);
     return {};
   };
   TRY(etcd::retry_while_compacted(context, [&] {
     edits.clear();
     return etcd.scan(kEditKeys, 0, add_edit, context);
   }));
-  std::erase_if(edits, [&](const Edit& edit) { return edit.result_id != 0 && edit.time < min_result_time; });
   if (edits.empty()) return {};
   const auto directory_tree = TRY(Namespace::open(etcd, contexts.make_context()));
-  return EditCollector(*directory_tree, contexts).collect_edits(edits, get_wall_time());
+  ThreadPool pool("collect-edits", kConcurrency);
+  return pool.run_parallel(edits.size(), kConcurrency, [&, now = get_wall_time()](size_t index) {
+    const auto& [edit, record] = edits[index];
+    const Status status = EditCollector(*directory_tree, pool, record, contexts).collect_edit(edit, now);
+    // Another collector was first, or an orphaned process still creates files. The next pass sees what is left.
+    return has_error_code(status, ErrorCode::kNotFound) || has_error_code(status, ErrorCode::kNotEmpty) ? Status()
+                                                                                                        : status;
+  });
 }
 
 bool is_being_collected(const Inode& directory) { return directory.extended_attributes.contains(kCollectionAttribute); }

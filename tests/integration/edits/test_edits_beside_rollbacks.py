@@ -62,7 +62,6 @@ def hold_replacement_marks(interceptor, directory_inode):
     return hold_requests(interceptor, lambda body: any(key.startswith(prefix) for key in list_written_keys(body)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the collector keeps the inode IDs of the old generation")
 def test_collection_of_an_edit_keeps_the_tree_that_a_rollback_has_restored(private_testbed):
     cluster, path = private_testbed.cluster, private_testbed.local / "tree"
     write_tree(path, OLD_FILES)

@@ -1,6 +1,9 @@
 """All ranks of edit_distributed() get the same true outcome."""
 
+import base64
+import json
 import mmap
+import os
 import subprocess
 import sys
 import threading
@@ -9,8 +12,10 @@ import pytest
 
 import sparsefs
 from harness.processes import wait_until
+from sparsefs import _edits
 from support.edits import PYTHON_ENVIRONMENT, read_tree, write_at, write_tree
 from support.file_model import TIMEOUT_SECONDS, run_concurrently
+from support.interceptors import use_intercepted_mount
 
 
 class SaveError(BaseException):
@@ -177,6 +182,28 @@ def test_rank_with_a_mapping_of_the_old_revision_sees_the_new_one(testbed, is_re
             return (host / "model").stat().st_size, (host / "model").read_bytes(), mapping[:]
 
     assert group.run_ranks(testbed, run_rank) == [(4, b"1111", b"00")] * 2
+
+
+def test_sync_of_a_rank_commits_its_open_shard_and_lists_no_directory(testbed):
+    interceptor, listed_keys = use_intercepted_mount(testbed), []
+
+    def record_listings(body, forward):
+        ranges = [operation.get("request_range", {}) for operation in json.loads(body or "{}").get("success", [])]
+        keys = [base64.b64decode(request["key"]) for request in ranges if request.get("range_end")]
+        listed_keys.extend(key for key in keys if key.startswith(b"sparsefs/entry/"))
+        return forward()
+
+    write_tree(testbed.remote / "tree", {"nested/shard": b"old"})
+    testbed.open_file(testbed.local / "log", os.O_WRONLY | os.O_CREAT).write(0, b"unsynced")
+    with _edits.create_edit(testbed.remote / "tree", replace=False) as edit:
+        edit.send_action("start")
+        with _edits.join_edit(testbed.local / "tree", edit.edit_id, edit.relative_path) as rank:
+            testbed.open_file(rank.get_working_copy() / "nested/shard", expected=b"old").write(0, b"new")
+            with interceptor.use_rule(record_listings):
+                rank.send_action("sync")
+            assert (edit.get_working_copy() / "nested/shard").read_bytes() == b"new"
+    assert listed_keys == []
+    assert (testbed.remote / "log").read_bytes() == b""
 
 
 TORCH_RANK_SOURCE = """

@@ -8,6 +8,7 @@ import pytest
 import sparsefs
 from support.edits import read_tree, write_at, write_tree
 from support.file_model import expect_errno
+from support.jobs import Job
 
 
 def save_file(path, contents):
@@ -111,6 +112,32 @@ def test_unsynced_save_still_fails_its_confirmation(testbed, tree, host_name):
     with expect_errno(errno.EIO):
         (directory / "model").rename(directory / "best")
     testbed.assert_draft(b"old", b"new", name="tree/model")
+
+
+@pytest.mark.parametrize(
+    "host_name",
+    [
+        "local",
+        pytest.param(
+            "remote",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="journal/bugs/directory-edit-clears-error-of-unsynced-save.md",
+            ),
+        ),
+    ],
+)
+def test_error_of_a_killed_writer_stays_pending(testbed, tree, host_name):
+    base = testbed.publish_file("tree/model")
+    job = Job(testbed, "tree/model")
+    job.run_statements("fd = os.open(path, os.O_RDWR); os.pwrite(fd, b'x', 0)")
+    job.kill_process()
+    testbed.assert_draft(base, b"x" + base[1:], name="tree/model")
+    edit_other_file(getattr(testbed, host_name) / "tree")
+    with expect_errno(errno.EIO):
+        (tree / "model").rename(tree / "best")
+    (tree / "model").rename(tree / "best")
 
 
 def test_directory_with_a_hard_link_keeps_its_mtime(testbed, tree):
