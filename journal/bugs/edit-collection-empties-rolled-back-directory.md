@@ -12,6 +12,6 @@ A rollback after the end of the removal kept all. Another rollback brings the fi
 restore generation, and `EtcdClient` follows a new generation. After the rollback those IDs belong to the live tree. The pass ends early only by chance, if a resent unlink finds its request slot gone.
 The history trimmer and the sweep have such conditions.
 
-**Status.** Open. To avoid it, stop maintenance and `gc` before a rollback.
+**Fix.** Every update of the collector is conditional on the creation of the edit's record, which a restore repeats.
 
 **Test.** `test_collection_of_an_edit_keeps_the_tree_that_a_rollback_has_restored` in `test_edits_beside_rollbacks.py`.
