@@ -46,7 +46,7 @@ The kernel keeps nothing coherent between the two inodes, so the mount does what
 | FSYNC, FLUSH, a direct read, the source of a clone | Write the range back, if it may have dirty pages |
 | An extending write | See the next section |
 | Any other change of the size | The mount calls `statx` with `AT_STATX_FORCE_SYNC`, and answers with the new size. So its own thread truncates the pages, before the call that changed the size returns. That takes no inode lock |
-| A reader's GETATTR | It gets the size that the backing inode has already. If that changes before the reply is applied, `attr_version` makes the kernel ignore the reply |
+| A reader's GETATTR | It gets the size that the backing inode has already. If that changes before the reply is applied, `attr_version` makes the kernel ignore the reply. So does the mount, [while the file is larger](bugs/follower-reads-zeros-after-outdated-size.md) |
 
 So no caller of `stat` or `read` ever truncates the page cache, and [that race](bugs/stat-after-remote-shrink-loses-mapped-stores.md) cannot occur.
 With `FUSE_EXPLICIT_INVAL_DATA`, a resize drops only the pages that it removes.
@@ -89,7 +89,7 @@ lock would. With no write since the last such request, or with writes of its own
 One holder sends no such request: a passthrough write with `O_DSYNC` takes the outer lock, and then waits for the backing one. In between it calls
 `file_remove_privs`, which asks for `security.capability`. That GETXATTR proves nothing, since `getxattr(2)` sends the same. But if the mount answers that the attribute
 exists, a writer goes on to a SETATTR under the lock, and `getxattr(2)` to a second GETXATTR, which is refused as before. The mount gives that answer only while the
-file has both an `O_DSYNC` handle and a direct write that may be partial.
+file has both an `O_DSYNC` handle and a direct write that may be partial. A [killed writer](bugs/killed-synchronous-writer-deadlocks-msync.md) sends neither request.
 
 ## Handover, crashes and containers
 

@@ -87,12 +87,16 @@ Status handle_setattr(Server& server, fuse_req_t request, fuse_ino_t node_id, st
     if (!status) {
       // A truncation whose commit failed stays applied, but the kernel keeps its pages. Dropping them needs writeback,
       // which the kernel blocks until the reply.
+      node->get_page_cache().end_shrink();
       reply_failure(server, request, status.error());
       if (handle == nullptr) server.notifier.invalidate_pages(*node, vfs::kWholeFile);
       return {};
     }
   }
   const metadata::AttributeChange change = decode_attribute_change(*attributes, fields);
+  // A later writeback of earlier stores would count as a new write.
+  if (change.mtime && change.has_explicit_time && node_id == node->get_current_id())
+    TRY(filesystem.get_data_path().write_back_stores(*node, get_caller(request)));
   if (!has_size || change.permissions) {
     const Status status = filesystem.change_attributes(*node, change, get_caller(request));
     if (has_error_code(status, ErrorCode::kPermissionDenied)) return reply_errno(request, EPERM);

@@ -41,8 +41,7 @@ class BackingFileTable final : public vfs::BackingCache {
   bool release_handle(uint64_t handle_id) EXCLUDES(mutex_);
 
   bool has_handles(uint64_t node_id) EXCLUDES(mutex_) { return find_initial_size(node_id).has_value(); }
-  // The size that the kernel has now.
-  Result<uint64_t> get_size(uint64_t node_id) const { return read_size(node_id, AT_STATX_DONT_SYNC); }
+  Result<uint64_t> get_size(uint64_t node_id) const override { return read_size(node_id, AT_STATX_DONT_SYNC); }
   // The size for a LOOKUP, or nothing if the node has no handle.
   std::optional<uint64_t> find_initial_size(uint64_t node_id) EXCLUDES(mutex_);
   // The size for a GETATTR. A reply that changes the size makes its caller truncate the page cache with no lock, so

@@ -7,7 +7,9 @@
 namespace sparsefs::fuse {
 namespace {
 
-constexpr double kCacheSeconds = 1e9;
+constexpr double kEntrySeconds = 1e9;
+// Only a GETATTR tells a reader at the end of a file that the mount has crashed or stopped.
+constexpr double kAttributeSeconds = 1;
 
 struct stat make_attributes(uint64_t node_id, uint64_t size) {
   struct stat attributes{};
@@ -26,21 +28,25 @@ Status handle_lookup(Server& server, fuse_req_t request, fuse_ino_t, const char*
   server.notifier.invalidate_backing_attributes(node_id);  // An existing inode must ignore this size.
   const fuse_entry_param entry{.ino = node_id,
                                .attr = make_attributes(node_id, *size),
-                               .attr_timeout = kCacheSeconds,
-                               .entry_timeout = kCacheSeconds};
+                               .attr_timeout = kAttributeSeconds,
+                               .entry_timeout = kEntrySeconds};
   fuse_reply_entry(request, &entry);
   return {};
 }
 
 Status handle_getattr(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   const vfs::Caller caller = get_caller(request);
-  double timeout_seconds = kCacheSeconds;
+  double timeout_seconds = kAttributeSeconds;
   if (info != nullptr && info->fh != kHelperHandle) {
     vfs::DataPath::record_size_request(get_handle(info), caller);
     if (get_handle(info).get_node()->get_tail_readers().needs_announcements()) timeout_seconds = 0;
   }
   const uint64_t size =
       node_id == FUSE_ROOT_ID ? 0 : TRY(server.notifier.get_backing_files()->get_reply_size(node_id, caller.thread_id));
+  // A write advances the inode's attr_version just before it raises the size. After a request in between, the kernel
+  // would apply the previous size, and zero the appended bytes. The invalidation makes it ignore this reply.
+  if (info != nullptr && info->fh != kHelperHandle && size < get_handle(info).get_file()->get_state().size)
+    server.notifier.invalidate_backing_attributes(node_id);
   const struct stat attributes = make_attributes(node_id, size);
   fuse_reply_attr(request, &attributes, timeout_seconds);
   return {};
@@ -62,9 +68,13 @@ Status handle_open(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_
 }
 
 Status handle_fsync(Server& server, fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {
-  if (info->fh != kHelperHandle) {
-    TRY(server.filesystem.sync_file(get_handle(info), get_caller(request), vfs::SyncSource::kBackingFile));
-  }
+  if (info->fh == kHelperHandle) return reply_success(request);
+  vfs::FileHandle& handle = get_handle(info);
+  const vfs::Caller caller = replace_credentials(get_caller(request), handle);
+  const bool ends_write = handle.is_synchronous_writer(caller.thread_id);
+  const Status status = server.filesystem.sync_file(handle, caller, vfs::SyncSource::kBackingFile);
+  if (ends_write) server.filesystem.get_data_path().finish_passthrough_write(*handle.get_node(), status);
+  TRY(status);
   return reply_success(request);
 }
 

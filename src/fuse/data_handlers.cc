@@ -67,17 +67,14 @@ Status handle_write(Server& server, fuse_req_t request, fuse_ino_t node_id, cons
   if (path == vfs::IoPath::kWriteback) background_request.emplace(server.notifier);
   const bool is_outer_write = path == vfs::IoPath::kDirect && get_handle(info).get_mode() == vfs::HandleMode::kDirect;
   vfs::Caller caller = get_caller(request, info);
-  // The kernel writes to a backing file with this process's credentials.
-  if (server.notifier.get_backing_files() != nullptr && !is_outer_write && path != vfs::IoPath::kWriteback) {
-    caller.uid = get_handle(info).get_opener().uid;
-    caller.gid = get_handle(info).get_opener().gid;
-  }
+  if (server.notifier.get_backing_files() != nullptr && !is_outer_write && path != vfs::IoPath::kWriteback)
+    caller = replace_credentials(caller, get_handle(info));
   TRY(server.filesystem.get_data_path().write_range(get_handle(info), std::move(write), caller));
   if (is_outer_write) server.notifier.invalidate_outer_pages(node_id, range);
   record_write_reply();
   fuse_reply_write(request, size);
-  // The read of an outer page may wait for a write of the backing mount.
-  if (!is_outer_write) server.notifier.invalidate_outer_pages(node_id, range);
+  // The read of an outer page may wait for a write of the backing mount. PageExclusion covers the pages of writeback.
+  if (!is_outer_write && path != vfs::IoPath::kWriteback) server.notifier.invalidate_outer_pages(node_id, range);
   return {};
 }
 

@@ -65,8 +65,10 @@ Status handle_fsync(Server& server, fuse_req_t request, fuse_ino_t, int, fuse_fi
 
 Status handle_release(Server& server, fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
   if (info->fh == kHelperHandle) return reply_success(request);
-  if (server.notifier.get_backing_files() != nullptr)
+  if (server.notifier.get_backing_files() != nullptr) {
+    get_handle(info).record_last_close();
     server.filesystem.get_file_locks().release_description(get_handle(info));
+  }
   release_kernel_handle(server, info);
   return reply_success(request);
 }

@@ -19,6 +19,7 @@ class PageExclusion {
   // Must precede the reply to a read that fills `range` of `cache`.
   //
   // A read has its pages locked, so two that drop each other's would deadlock. The earlier one drops their overlap.
+  // The later one first waits briefly for its end, or steady page faults would make it repeat that for ever.
   void exclude_pages(uint64_t node_id, Cache cache, ByteRange range, const DropPages& drop_pages) EXCLUDES(mutex_);
 
  private:
@@ -30,6 +31,7 @@ class PageExclusion {
   };
 
   Mutex mutex_;
+  ConditionVariable read_ended_;
   std::list<Read> reads_ GUARDED_BY(mutex_);
 };
 

@@ -51,6 +51,12 @@ vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info) {
           .stop_token = KillWatchdog::Watch::get_stop_token()};
 }
 
+vfs::Caller replace_credentials(vfs::Caller caller, const vfs::FileHandle& handle) {
+  caller.uid = handle.get_opener().uid;
+  caller.gid = handle.get_opener().gid;
+  return caller;
+}
+
 fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& description) {
   Server& server = *static_cast<Server*>(fuse_req_userdata(request));
   struct stat attributes = description.attributes;
@@ -78,9 +84,7 @@ fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& d
 
 bool has_passthrough_writer(Server& server, vfs::KernelInode& node) {
   return server.notifier.get_backing_files() != nullptr &&
-         node.get_handles().has_handle([](const vfs::FileHandle& handle) {
-           return handle.get_mode() == vfs::HandleMode::kPageCache && (handle.get_open_flags() & O_ACCMODE) != O_RDONLY;
-         });
+         node.get_handles().has_handle(&vfs::FileHandle::writes_page_cache);
 }
 
 prometheus::Counter& get_io_error_counter() {

@@ -48,6 +48,8 @@ T& get_handle(const fuse_file_info* info) {
 }
 
 vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info = nullptr);
+// The kernel writes and syncs a backing file with this process's credentials. Returns `caller` with the opener's.
+vfs::Caller replace_credentials(vfs::Caller caller, const vfs::FileHandle& handle);
 // Every reply with attributes must come from this. It may wait for an extending write, so the caller must hold no lock
 // that a write needs.
 fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& description);

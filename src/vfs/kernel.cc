@@ -24,8 +24,10 @@ Status KernelCache::set_backing_size(KernelInode& node, uint64_t size) {
 
 Status KernelCache::refresh_backing_size(KernelInode& node, overlay::OpenFile& file, const CallContext& context) {
   if (get_backing_cache() == nullptr) return {};
-  const TimedMutex::Ownership ownership = TRY(node.get_size_mutex().lock(context));
-  return set_backing_size(node, file.get_state().size);
+  const Status status = node.get_size_mutex().lock(context).and_then(
+      [&](const TimedMutex::Ownership&) { return set_backing_size(node, file.get_state().size); });
+  if (!status) node.mark_kernel_cache_stale();
+  return status;
 }
 
 void KernelCache::invalidate_attributes(KernelInode& node) {

@@ -18,6 +18,8 @@ class BackingCache {
  public:
   virtual ~BackingCache() = default;
 
+  // The size that the kernel has now. Takes no lock of the kernel.
+  virtual Result<uint64_t> get_size(KernelInodeId id) const = 0;
   // Drops the pages beyond `size` without a writeback. Takes no inode lock. Fails during a write with O_DSYNC.
   virtual Status set_size(KernelInodeId id, uint64_t size) = 0;
   // Copies `bytes`, which the file has already, to the cached pages, and then raises the size to their end. It takes
@@ -40,7 +42,8 @@ class KernelCache {
   virtual BackingCache* get_backing_cache() { return nullptr; }
   // Gives `size` to the backing inode of each cache generation, if there are any. The caller holds the size mutex.
   Status set_backing_size(KernelInode& node, uint64_t size);
-  // The same with the size of `file`, which is that of `node`. It takes that mutex.
+  // The same with the size of `file`, which is that of `node`. It takes that mutex. A failure marks the kernel's cache
+  // as stale, because a backing inode's size never corrects itself.
   Status refresh_backing_size(KernelInode& node, overlay::OpenFile& file, const CallContext& context);
 
   // Never blocks.

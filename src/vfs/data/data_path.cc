@@ -98,7 +98,8 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   const auto read_file = [&] {
     return validate_read_result(handle, handle.get_file()->read(range, caller.stop_token));
   };
-  Buffer bytes = TRY(mappable_files_.may_have_dirty_pages()
+  // The backing pages of an outer page read were dropped before it, and an invalidation would now wait for that read.
+  Buffer bytes = TRY(path == IoPath::kDirect && mappable_files_.may_have_dirty_pages()
                          ? read_with_missed_stores(environment_, inodes_, node, range,
                                                    handle.get_file()->get_state().size, read_file, caller.stop_token)
                          : read_file());
@@ -120,12 +121,15 @@ Status DataPath::write_range(FileHandle& handle, WriteRequest request, const Cal
   const bool failure_loses_stores =
       request.path == IoPath::kWriteback ||
       (request.path == IoPath::kPageCache && direct_writer_.may_have_dirty_pages(handle, range));
+  WriteGate::Admission admission(nullptr, nullptr);
+  if (request.path == IoPath::kDirect && handle.get_mode() == HandleMode::kDirect)
+    admission = TRY(direct_writer_.admit_write(*handle.get_node(), caller));
   const Status status = stage_and_apply_write(handle, request, caller);
   if (request.path == IoPath::kWriteback) {
     handle.get_node()->get_page_faults().record_writeback(range);
     handle.get_flush_controller().detect_killed_mapper(handle);
   } else {
-    torn_writes_.record_request(handle, range, caller, status);
+    if (!torn_writes_.record_request(handle, range, caller, status) && admission) admission->record_untracked_write();
     if (handle.get_mode() == HandleMode::kPageCache && kernel_cache_.get_backing_cache() != nullptr) {
       handle.get_node()->get_write_gate().record_inode_lock();  // Passthrough holds that lock.
     }
@@ -174,6 +178,18 @@ void DataPath::prepare_close(FileHandle& handle, const Caller& caller) {
                                          /*holds_inode_lock=*/false, caller.stop_token);
 }
 
+// Until the refresh, copy_file_range() would end at the previous size.
+void DataPath::finish_passthrough_write(KernelInode& node, const Status& result) {
+  if (result) return node.confirm_extension();
+  std::ignore = barrier_.refresh_size(node.get_id(), {make_deadline(environment_.options.root_lock_timeout)});
+}
+
+Status DataPath::write_back_stores(KernelInode& node, const Caller& caller) {
+  TRY(direct_writer_.write_back_backing_pages(node, kWholeFile));
+  return write_back_missed_stores(environment_, inodes_, node, kWholeFile, /*holds_inode_lock=*/true,
+                                  caller.stop_token);
+}
+
 void DataPath::record_size_request(FileHandle& handle, const Caller& caller) {
   if (reads_page_cache(handle)) handle.get_node()->get_tail_readers().record_read_call(handle, caller.thread_id);
 }
@@ -194,10 +210,15 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
   const RunningChange change =
       TRY(handle.get_flush_controller().begin_application(handle, caller, ChangeKind::kTruncation));
   // With one mount the kernel drops the pages itself, and the guard only excludes write_mapped_buffer().
-  const auto [begin, end] = std::minmax({size, handle.get_file()->get_state().size});
+  const uint64_t previous_size = handle.get_file()->get_state().size;
+  const auto [begin, end] = std::minmax({size, previous_size});
   const ByteRange range{begin, kernel_cache_.get_backing_cache() != nullptr ? end - begin : 0};
   const auto apply = [&] { return handle.get_file()->truncate(size); };
-  TRY(convert_io_result(direct_writer_.apply_change(handle, range, apply, caller)));
+  PageCacheGuard& page_cache = handle.get_node()->get_page_cache();
+  if (size < previous_size) page_cache.begin_shrink(previous_size);
+  const Status status = direct_writer_.apply_change(handle, range, apply, caller);
+  if (!status || kernel_cache_.get_backing_cache() != nullptr) page_cache.end_shrink();
+  TRY(convert_io_result(status));
   if (size == 0) {
     committer_.record_truncation_to_zero(*handle.get_node(), caller);
     inodes_.record_truncation_to_zero(*handle.get_node());
@@ -253,10 +274,43 @@ void DataPath::announce_read_call(FileHandle& handle, ByteRange request, IoPath 
 Result<WriteGate::Closure> DataPath::exclude_direct_writes(KernelInode& node, const Caller& caller) {
   const auto pass_barrier = [&](const std::stop_token& closure_token) {
     const StopTokenUnion stop_tokens(closure_token, caller.stop_token);
-    return barrier_.run_between_writes(node.get_id(), [&] { node.get_write_gate().record_inode_lock(); },
-                                       {Deadline::max(), Priority::kCommit, stop_tokens.get_token()});
+    return pass_write_barrier(node, stop_tokens.get_token());
   };
   return convert_io_result(node.get_write_gate().close_between_writes(caller.thread_id, pass_barrier));
+}
+
+// A killed O_DSYNC writer sends no request between the outer inode's lock and the backing one, and then blocks the
+// barrier for as long as the msync waits. So a pause of the direct writes serves as well, if none is known to be
+// partial.
+Status DataPath::pass_write_barrier(KernelInode& node, const std::stop_token& stop_token) {
+  constexpr Duration kFirstTimeout{1000};
+  WriteGate& gate = node.get_write_gate();
+  const Duration max_timeout = environment_.options.io_timeout;
+  const auto is_running = [&](ThreadId thread_id) {
+    const ProcessStatus status = processes_.get_process_status(thread_id);
+    return status.id != kUnknownProcess && status.phase == ProcessPhase::kRunning;
+  };
+  for (Duration timeout = kFirstTimeout; true; timeout = std::min(2 * timeout, max_timeout)) {
+    const std::optional<uint64_t> write_count = gate.count_writes_if_idle();
+    const CallContext context{make_deadline(timeout), Priority::kCommit, stop_token};
+    Status status = barrier_.run_between_writes(node.get_id(), [&] { gate.record_inode_lock(); }, context);
+    if (status || stop_token.stop_requested() || SteadyClock::now() < context.deadline) return status;
+    if (!write_count || gate.count_writes_if_idle() != write_count) continue;
+    if (node.get_handles().has_handle(&FileHandle::writes_page_cache) &&
+        std::ranges::none_of(node.get_partial_writes().list_threads(), is_running) &&
+        gate.try_close_idle_gate(*write_count)) {
+      return {};
+    }
+    if (timeout >= max_timeout) return status;
+  }
+}
+
+// No request carries the flags of pwritev2(2).
+bool DataPath::is_append(const WriteRequest& request, const Caller& caller) {
+  std::optional<WriteCall> call;
+  if (request.path == IoPath::kDirect) call = processes_.find_write_call(caller.thread_id, /*min_buffer_count=*/1);
+  if (call && (call->has_append_flag || call->has_no_append_flag)) return call->has_append_flag;
+  return (request.flags & O_APPEND) != 0;
 }
 
 Result<Buffer> DataPath::read_pages(FileHandle& handle, ByteRange range, const Caller& caller) {
@@ -264,6 +318,8 @@ Result<Buffer> DataPath::read_pages(FileHandle& handle, ByteRange range, const C
   record_page_read(handle, range, caller);
   const std::optional<Buffer> marker = prefiller_.record_page_read(handle, range, caller.thread_id);
   Result<Buffer> bytes = marker ? *marker : page_copier_.read_pages(handle, range, caller);
+  if (bytes && bytes->size() < range.length)
+    TRY(direct_writer_.wait_for_shrink(handle, range.offset + bytes->size(), caller));
   if (bytes && !handle.has_retired_generation()) {
     bytes = bytes->slice(0, std::min<uint64_t>(bytes->size(), node.get_page_cache().limit_page_read(range)));
   }
@@ -381,8 +437,17 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
     handle.set_appending((request.flags & O_APPEND) != 0);
     TRY(handle.get_flush_controller().begin_change(handle, caller));
     TRY(attributes_.clear_set_id_bits(node, caller));
-    if (node.has_unknown_kernel_size() && (request.flags & O_APPEND) != 0) {
-      range.offset = handle.get_file()->get_state().size;
+    if (handle.get_mode() == HandleMode::kDirect) node.detect_failed_extension();
+    if (node.has_unknown_kernel_size()) {
+      const uint64_t size = handle.get_file()->get_state().size;
+      if (range.offset != size && is_append(request, caller)) range.offset = size;
+    }
+    if (handle.get_mode() == HandleMode::kPageCache && kernel_cache_.get_backing_cache() != nullptr) {
+      if (range.end() > handle.get_file()->get_state().size) {
+        node.record_unconfirmed_extension();
+      } else {
+        node.detect_failed_extension();
+      }
     }
     writer = caller.thread_id;
   }

@@ -60,6 +60,10 @@ class DataPath {
   // The result of the first keeps direct writes out, as the inode lock does, and must live until the reply.
   Result<std::optional<WriteGate::Closure>> prepare_sync(FileHandle& handle, SyncSource source, const Caller& caller);
   void prepare_close(FileHandle& handle, const Caller& caller);
+  // Must precede the reply to the FSYNC that ends a passthrough write. `result` is that of the request.
+  void finish_passthrough_write(KernelInode& node, const Status& result);
+  // Returns once every completed store to a mapping has reached the file. The caller holds the outer inode's lock.
+  Status write_back_stores(KernelInode& node, const Caller& caller);
   // For a GETATTR that names `handle`.
   static void record_size_request(FileHandle& handle, const Caller& caller);
   // Must precede each FLUSH. Makes `closer` a writer if it has stored to a mapping, or fails as a write would.
@@ -80,6 +84,9 @@ class DataPath {
   // where the call ends, or that the request comes from a page fault.
   void announce_read_call(FileHandle& handle, ByteRange request, IoPath path, const Caller& caller);
   Result<WriteGate::Closure> exclude_direct_writes(KernelInode& node, const Caller& caller);
+  Status pass_write_barrier(KernelInode& node, const std::stop_token& stop_token);
+  // Whether the write of `request` belongs at the end of the file, whatever size the kernel has.
+  bool is_append(const WriteRequest& request, const Caller& caller);
   Result<Buffer> read_pages(FileHandle& handle, ByteRange range, const Caller& caller);
   void record_page_read(FileHandle& handle, ByteRange range, const Caller& caller);
   void record_cached_pages(FileHandle& handle);

@@ -29,6 +29,8 @@ class DirectWriter::Extension {
         previous_size_(previous_size),
         is_mappable_(writer.mappable_files_.is_mappable(node)) {
     node.begin_extension(previous_size);
+    // With one mount, no request follows the reply that has given the kernel the size of a truncation.
+    if (writer.kernel_cache_.get_backing_cache() == nullptr) node.get_page_cache().end_shrink();
     // A reader can get the new bytes from the backing inode before the outer one has their size.
     if (writer.kernel_cache_.get_backing_cache() != nullptr) writer.kernel_cache_.invalidate_attributes(node);
     if (is_mappable_) node.get_page_cache().begin_extension(previous_size, size);
@@ -50,8 +52,8 @@ class DirectWriter::Extension {
   const bool is_mappable_;
 };
 
-Status DirectWriter::admit_write(KernelInode& node, const Caller& caller) {
-  if (kernel_cache_.get_backing_cache() == nullptr) return {};
+Result<WriteGate::Admission> DirectWriter::admit_write(KernelInode& node, const Caller& caller) {
+  if (kernel_cache_.get_backing_cache() == nullptr) return WriteGate::Admission(nullptr, nullptr);
   return convert_io_result(node.get_write_gate().admit_write(caller));
 }
 
@@ -77,7 +79,6 @@ Status DirectWriter::apply_write(FileHandle& handle, uint64_t offset, ByteSpan b
     const bool needs_writeback =
         may_have_dirty_pages(handle, {round_down_to_page(offset), range.length + offset % getpagesize()});
     overlay::DeferredWork& work = work_after_reply == nullptr || needs_writeback ? own_work : *work_after_reply;
-    if (handle.get_mode() == HandleMode::kDirect) TRY(admit_write(node, caller));
     change.emplace(TRY(handle.get_flush_controller().begin_application(handle, caller)));
     if (const uint64_t size = file->get_state().size; range.end() > size) {
       extension.emplace(*this, node, TRY(lock_size(node, caller)), size, range.end());
@@ -182,6 +183,31 @@ void DirectWriter::admit_page_read(KernelInode& node, ByteRange range, const Cal
   page_cache.record_delayed_page_read(range, has_size.value_or(false));
 }
 
+// The kernel lowers its size before it waits for the page that this read has locked.
+Status DirectWriter::wait_for_shrink(FileHandle& handle, uint64_t end, const Caller& caller) {
+  constexpr std::chrono::microseconds kMaxPollInterval{1000};
+  KernelInode& node = *handle.get_node();
+  const Options& options = environment_.options;
+  // With one mount, the kernel keeps its size during the commit of a truncate(2).
+  const CallContext context = environment_.contexts.make_caller_context(caller.stop_token);
+  const KernelInodeId id = add_generation(node.get_id(), handle.get_generation());
+  const auto has_larger_kernel_size = [&](uint64_t size) {
+    if (const BackingCache* backing = kernel_cache_.get_backing_cache())
+      return backing->get_size(id).value_or(0) > size;
+    // The helper may itself be lowering the size, and then waits for this read.
+    return environment_.services.barrier.has_size(id, size + 1, context.with_timeout(options.root_lock_timeout))
+        .value_or(false);
+  };
+  for (std::chrono::microseconds interval{10}; true; interval = std::min(2 * interval, kMaxPollInterval)) {
+    const uint64_t size = handle.get_file()->get_state().size;
+    if (size > end || !node.get_page_cache().is_shrinking_to(size) || !has_larger_kernel_size(end)) return {};
+    if (context.is_expired()) {
+      return make_error(ErrorCode::kIo, "node {} has shrunk to {} bytes, and the kernel keeps a larger size", id, size);
+    }
+    std::this_thread::sleep_for(interval);
+  }
+}
+
 Status DirectWriter::write_back_backing_pages(KernelInode& node, ByteRange range) {
   BackingCache* const backing = kernel_cache_.get_backing_cache();
   if (backing == nullptr || !mappable_files_.may_have_dirty_pages() || !mappable_files_.is_mappable(node) ||
@@ -193,7 +219,10 @@ Status DirectWriter::write_back_backing_pages(KernelInode& node, ByteRange range
 
 void DirectWriter::wait_for_tail_readers(KernelInode& node, ByteRange range, uint64_t previous_size,
                                          const Caller& caller) {
-  if (intersect_ranges(range, get_padding(previous_size)).length == 0) return;
+  if (intersect_ranges(range, get_padding(previous_size)).length > 0) wait_for_page_holders(node, caller);
+}
+
+void DirectWriter::wait_for_page_holders(KernelInode& node, const Caller& caller) {
   const CallContext context{make_deadline(environment_.options.tail_reader_timeout), Priority::kCommit,
                             caller.stop_token};
   node.get_tail_readers().wait_for_threads(
@@ -217,6 +246,11 @@ void DirectWriter::publish_extension(FileHandle& handle, const Extension& extens
   const uint64_t previous_size = extension.get_previous_size();
   const ByteRange added_range{previous_size, range.end() - previous_size};
   const bool may_be_cached = node.get_page_cache().may_have_cached_pages(added_range);
+  const ByteRange added_pages = intersect_ranges(added_range, {round_up_to_page(previous_size), range.end()});
+  if (added_pages.length > 0 && node.get_page_cache().may_have_pages_beyond(previous_size)) {
+    kernel_cache_.invalidate_pages(node, added_pages);
+    wait_for_page_holders(node, caller);
+  }
   // An O_DIRECT write of a page-cache handle holds the backing inode's lock.
   if (may_be_cached && !extension.is_mappable() && handle.get_mode() == HandleMode::kDirect &&
       kernel_cache_.get_backing_cache() != nullptr && node.get_handles().list_retired_generations().empty() &&

@@ -19,8 +19,8 @@ class DirectWriter {
         processes_(environment.services.processes),
         mappable_files_(mappable_files) {}
 
-  // Must precede each request of a write or a clone. See WriteGate.
-  Status admit_write(KernelInode& node, const Caller& caller);
+  // Must precede each request of a write or a clone. See WriteGate. The result is null with one mount.
+  Result<WriteGate::Admission> admit_write(KernelInode& node, const Caller& caller);
   // If `buffer` is not empty it is `bytes`, and the file may keep it or free it. The uploads that fall due are added to
   // `work_after_reply`, if that is set and no page has to be written back.
   Status apply_write(FileHandle& handle, uint64_t offset, ByteSpan bytes, Buffer buffer,
@@ -37,6 +37,9 @@ class DirectWriter {
 
   // Must precede the read of `range` for the page cache.
   void admit_page_read(KernelInode& node, ByteRange range, const Caller& caller);
+  // Must precede the reply to a page read through `handle` that ends early, at `end`. See
+  // PageCacheGuard::begin_shrink().
+  Status wait_for_shrink(FileHandle& handle, uint64_t end, const Caller& caller);
   // Does what the kernel does before an FSYNC, a FLUSH, a direct read or a clone, unless another inode has the pages.
   Status write_back_backing_pages(KernelInode& node, ByteRange range);
   // Must lie between a write to `range` of a file of `previous_size` bytes and the change of the kernel's size.
@@ -58,6 +61,7 @@ class DirectWriter {
   // Publishes the extension as a local filesystem does: the last page changes in place before the size.
   Status write_tail_to_pages(KernelInode& node, uint64_t previous_size, ByteRange range, const WriteTail& tail,
                              const Caller& caller);
+  void wait_for_page_holders(KernelInode& node, const Caller& caller);
   void seal_last_page(KernelInode& node, uint64_t previous_size);
   void invalidate_changed_pages(KernelInode& node, ByteRange range, bool may_be_cached);
 

@@ -16,6 +16,7 @@ void add_bounded(RangeSet& ranges, ByteRange range) {
 
 std::optional<uint64_t> PageCacheGuard::record_page_read(ByteRange range) {
   MutexLock lock(mutex_);
+  page_read_end_ = std::max(page_read_end_, range.end());
   if (overlaps_extended_page(range)) {
     mark_cached(range);  // The next extension must wait for this read, even if it is delayed.
     if (extension_->is_sealed) return extension_->size;
@@ -79,6 +80,27 @@ void PageCacheGuard::end_extension() {
 bool PageCacheGuard::is_extending_to(uint64_t size) {
   MutexLock lock(mutex_);
   return extension_ && extension_->size == size;
+}
+
+void PageCacheGuard::begin_shrink(uint64_t previous_size) {
+  MutexLock lock(mutex_);
+  size_before_shrink_ = previous_size;
+  page_read_end_ = 0;
+}
+
+void PageCacheGuard::end_shrink() {
+  MutexLock lock(mutex_);
+  size_before_shrink_ = 0;
+}
+
+bool PageCacheGuard::is_shrinking_to(uint64_t size) {
+  MutexLock lock(mutex_);
+  return size < size_before_shrink_;
+}
+
+bool PageCacheGuard::may_have_pages_beyond(uint64_t size) {
+  MutexLock lock(mutex_);
+  return page_read_end_ > round_up_to_page(size);
 }
 
 Status PageCacheGuard::apply_cached_write(ByteRange range, const Apply& apply) {
@@ -169,6 +191,7 @@ void PageCacheGuard::reset() {
   MutexLock lock(mutex_);
   cached_ = stale_ = older_stale_ = deferred_ = {};
   mappable_.reset();
+  size_before_shrink_ = page_read_end_ = 0;
 }
 
 bool PageCacheGuard::overlaps_extended_page(ByteRange range) const {

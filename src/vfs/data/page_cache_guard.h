@@ -50,6 +50,15 @@ class PageCacheGuard {
   void end_extension() EXCLUDES(mutex_);
   bool is_extending_to(uint64_t size) EXCLUDES(mutex_);
 
+  // The file shrinks before the kernel's size does. A page read in between ends early, and the kernel pads it with
+  // zeros that lie within its size. The first call precedes that interval, and the second follows it. The third returns
+  // whether the kernel may still have a size above `size`, the file's.
+  void begin_shrink(uint64_t previous_size) EXCLUDES(mutex_);
+  void end_shrink() EXCLUDES(mutex_);
+  bool is_shrinking_to(uint64_t size) EXCLUDES(mutex_);
+  // A read that a shrink has overtaken can cache a page of zeros that lies wholly beyond `size`.
+  bool may_have_pages_beyond(uint64_t size) EXCLUDES(mutex_);
+
   // A write() through the page cache. The kernel has changed its pages, but may have dropped them and read them again
   // before this request arrived. It holds a page lock until the reply, so the invalidation is deferred.
   Status apply_cached_write(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
@@ -106,6 +115,8 @@ class PageCacheGuard {
   RangeSet older_stale_ GUARDED_BY(mutex_);
   RangeSet deferred_ GUARDED_BY(mutex_);
   std::optional<Extension> extension_ GUARDED_BY(mutex_);
+  uint64_t size_before_shrink_ GUARDED_BY(mutex_) = 0;
+  uint64_t page_read_end_ GUARDED_BY(mutex_) = 0;  // The largest since begin_shrink(), which drops the earlier pages.
 };
 
 }  // namespace sparsefs::vfs

@@ -44,7 +44,7 @@ Result<uint64_t> RangeCloner::clone_range(FileHandle& source, ByteRange source_r
   }
   for (uint64_t offset = range.offset;;) {
     const auto apply = [&] { return file->apply_clone(*clone, offset); };
-    TRY(direct_writer_.admit_write(*target.get_node(), caller));
+    const WriteGate::Admission admission = TRY(direct_writer_.admit_write(*target.get_node(), caller));
     {
       const RunningChange change = TRY(target.get_flush_controller().begin_application(target, caller));
       TRY(convert_io_result(direct_writer_.apply_change(target, {offset, clone->range.length}, apply, caller)));

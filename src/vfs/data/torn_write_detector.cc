@@ -34,10 +34,11 @@ std::optional<ByteRange> TornWriteDetector::find_call_range(FileHandle& handle, 
   return ByteRange{std::min(call->range.offset, request.offset), call->range.length};
 }
 
-void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, const Caller& caller,
+bool TornWriteDetector::record_request(FileHandle& handle, ByteRange range, const Caller& caller,
                                        const Status& result) {
+  if (caller.thread_id == kUnknownThread) return range.length < kMinInspectedLength;
   // A killed writer's appends are committed anyway.
-  if (caller.thread_id == kUnknownThread || (handle.get_open_flags() & O_APPEND) != 0) return;
+  if ((handle.get_open_flags() & O_APPEND) != 0) return is_short_request(handle, range);
   PartialWriteTable& writes = handle.get_node()->get_partial_writes();
   std::optional<ByteRange> call;
   const std::optional<PartialWrite> previous = writes.take_write(caller.thread_id);
@@ -45,7 +46,7 @@ void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, cons
   if (!result) {
     // A caller that lives gets a short count, which acknowledges the earlier requests.
     if (continues_call && caller.stop_token.stop_requested()) writes.add_write(caller.thread_id, *previous);
-    return;
+    return true;
   }
   if (continues_call) {
     call = previous->remainder;
@@ -59,6 +60,7 @@ void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, cons
   if (call && range.end() < call->end()) {
     writes.add_write(caller.thread_id, {&handle, {range.end(), call->end() - range.end()}});
   }
+  return call || is_short_request(handle, range);
 }
 
 bool TornWriteDetector::take_torn_write(KernelInode& node, const Caller& closer) {

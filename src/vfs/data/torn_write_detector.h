@@ -15,8 +15,9 @@ class TornWriteDetector {
 
   explicit TornWriteDetector(ProcessInspector& processes) : processes_(processes) {}
 
-  // Must precede the reply to each request of a write(). `result` is that of the request.
-  void record_request(FileHandle& handle, ByteRange range, const Caller& caller, const Status& result);
+  // Must precede the reply to each request of a write(). `result` is that of the request. Returns false if the call
+  // may have further requests although PartialWriteTable has no entry for it.
+  bool record_request(FileHandle& handle, ByteRange range, const Caller& caller, const Status& result);
   // For a FLUSH by `closer`. Returns true, once, if a write() to `node` was ended together with its thread.
   bool take_torn_write(KernelInode& node, const Caller& closer);
   // For an FSYNC, beside which no write() runs. Forgets every partial write. Returns true if the request was sent on

@@ -45,17 +45,17 @@ PendingCommits::PendingCommits(const EditCall& call)
 
 Result<bool> PendingCommits::wait_for_local_commits(const std::set<InodeId>& ids) const {
   std::multimap<InodeId, KernelInodePointer> nodes;
-  std::set<ino_t> inode_numbers;
+  AccessModesByInode files;
   for (const KernelInodePointer& node : changed_nodes_) {
     const InodeId id = call_.mount.inodes.get_inode(*node).id;
     if (!ids.contains(id)) continue;
     nodes.emplace(id, node);
-    inode_numbers.insert(id);
+    files[id] = kAllAccessModes;
   }
   if (nodes.empty()) return false;
   FileCommitter& committer = call_.mount.committer;
   ReferencesByInode references =
-      call_.services.processes.find_file_references(call_.services.kernel_cache.get_device(), inode_numbers);
+      call_.services.processes.find_file_references(call_.services.kernel_cache.get_device(), files);
   const CallContext release_context = call_.make_context().with_timeout(kReleaseTimeout);
   for (const auto& [id, node] : nodes) {
     const bool is_held = references[id].has_descriptor || references[id].has_shared_mapping;

@@ -37,6 +37,16 @@ bool may_have_hidden_descriptor(ProcessInspector& processes, KernelInode& node, 
          });
 }
 
+// /proc does not name the handle of a descriptor. One in any other mode belongs to a revoked handle or to another node.
+AccessModes list_descriptor_modes(KernelInode& node) {
+  AccessModes modes;
+  node.get_handles().has_handle([&](const FileHandle& handle) {
+    if (handle.may_have_descriptor()) modes.set(handle.get_open_flags() & O_ACCMODE);
+    return false;
+  });
+  return modes;
+}
+
 // mprotect() can make a shared mapping writable if its handle is.
 bool may_have_writable_mapping(KernelInode& node, const FileReferences& references) {
   return references.has_shared_mapping && node.get_handles().has_handle([](const FileHandle& handle) {
@@ -120,6 +130,7 @@ Result<FileReferences> CloseDetector::find_references(const KernelInodePointer& 
   TRY(wait_for_result(is_held));
   if (is_held.get()) return FileReferences{.has_descriptor = true};
 
+  const AccessModes modes = list_descriptor_modes(*node);
   std::shared_future<ReferencesByInode> result;
   {
     MutexLock lock(mutex_);
@@ -127,7 +138,7 @@ Result<FileReferences> CloseDetector::find_references(const KernelInodePointer& 
       next_scan_ = Scan{};
       scan_pool_.submit([this] { run_next_scan(); });
     }
-    next_scan_->inode_numbers.insert(inode_id);
+    next_scan_->files[inode_id] |= modes;
     result = next_scan_->result;
   }
   TRY(wait_for_result(result));
@@ -147,8 +158,10 @@ bool CloseDetector::has_known_holder(KernelInode& node, InodeId inode_id) {
     thread_ids.insert(handle.get_opener().thread_id);
     return false;
   });
-  return std::ranges::any_of(
-      thread_ids, [&](ThreadId id) { return processes_.has_descriptor(id, kernel_cache_.get_device(), inode_id); });
+  const AccessModes modes = list_descriptor_modes(node);
+  return std::ranges::any_of(thread_ids, [&](ThreadId id) {
+    return processes_.has_descriptor(id, kernel_cache_.get_device(), inode_id, modes);
+  });
 }
 
 void CloseDetector::run_next_scan() {
@@ -159,7 +172,7 @@ void CloseDetector::run_next_scan() {
     scan = *std::exchange(next_scan_, std::nullopt);
   }
   const ScopedTimer timer(scan_time);
-  scan.promise.set_value(processes_.find_file_references(kernel_cache_.get_device(), scan.inode_numbers));
+  scan.promise.set_value(processes_.find_file_references(kernel_cache_.get_device(), scan.files));
 }
 
 }  // namespace sparsefs::vfs

@@ -24,7 +24,7 @@ class CloseDetector {
  private:
   // One pass over /proc, for every caller that arrived before it began.
   struct Scan {
-    std::set<ino_t> inode_numbers;
+    AccessModesByInode files;
     std::promise<ReferencesByInode> promise;
     std::shared_future<ReferencesByInode> result = promise.get_future();
   };

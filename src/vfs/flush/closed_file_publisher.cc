@@ -247,7 +247,7 @@ void ClosedFilePublisher::move_open_file(const metadata::PinnedInode& head) {
           environment_.contexts.make_context().with_timeout(environment_.options.root_lock_timeout);
       if (const auto file = inodes_.get_file(*node))
         std::ignore = services_.kernel_cache.refresh_backing_size(*node, *file, context);
-      std::ignore = services_.barrier.refresh_size(node->get_id(), context);
+      if (!services_.barrier.refresh_size(node->get_id(), context)) node->mark_kernel_size_unknown();
       break;
     }
     // Otherwise an open is pending.

@@ -347,6 +347,7 @@ void FlushExecutor::discard_changes(const actions::DiscardChanges& action) {
   for (const HandleId handle_id : action.changed_handle_ids) find_handle(handle_id)->record_lost_changes();
   for (const HandleId handle_id : action.revoked_handle_ids) find_handle(handle_id)->mark_revoked();
   shared.revoked_handle_count += action.revoked_handle_ids.size();
+  node.get_page_cache().begin_shrink(inode_state.open.file->get_state().size);  // Until replace_pages_and_size().
   shared.drafts.save_draft(std::move(discard), inode_state.open.file->discard_changes());
   shared.inodes.get_locks().clear_released_lock_key(node);
   node.mark_kernel_size_unknown();

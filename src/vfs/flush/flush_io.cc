@@ -32,13 +32,23 @@ void FlushIo::write_back_pages(const std::stop_token& stop_token) const {
 
 // An invalidation leaves the kernel's size, which sendfile(), page faults and RWF_APPEND use without a request.
 void FlushIo::replace_pages_and_size() const {
-  services_.kernel_cache.invalidate_pages(node_, kWholeFile);
-  const CallContext context = environment_.contexts.make_context().with_timeout(environment_.options.root_lock_timeout);
-  const bool is_in_use = node_.get_handles().has_handle([](const FileHandle&) { return true; });
-  const auto refresh_backing_size = [&] {
-    if (!services_.kernel_cache.refresh_backing_size(node_, *inodes_.get_file(node_), context))
-      node_.mark_kernel_cache_stale();
+  const auto make_context = [&] {
+    return environment_.contexts.make_context().with_timeout(environment_.options.root_lock_timeout);
   };
+  const auto refresh_backing_size = [&] {
+    std::ignore = services_.kernel_cache.refresh_backing_size(node_, *inodes_.get_file(node_), make_context());
+  };
+  const auto has_handle = [&] { return node_.get_handles().has_handle([](const FileHandle&) { return true; }); };
+  // The invalidation waits for page reads, which wait for a smaller size.
+  if (node_.get_page_cache().is_shrinking_to(inodes_.get_file(node_)->get_state().size) && has_handle()) {
+    refresh_backing_size();
+    if (services_.kernel_cache.get_backing_cache() == nullptr)
+      std::ignore = services_.barrier.refresh_size(node_.get_id(), make_context());
+  }
+  node_.get_page_cache().end_shrink();
+  services_.kernel_cache.invalidate_pages(node_, kWholeFile);
+  const CallContext context = make_context();
+  const bool is_in_use = has_handle();
   refresh_backing_size();
   if (!is_in_use || !services_.barrier.refresh_size(node_.get_id(), context)) node_.mark_kernel_cache_stale();
   // At the end of a write() whose first requests were discarded, the kernel raises its size to theirs.

@@ -37,7 +37,8 @@ void Handle::import_control_reply(const std::string& control_reply) {
   control_reply_ = control_reply;
 }
 
-// FileCommitter sets flush_controller_. Not carried: synchronous_writer_id_, which only saves time.
+// FileCommitter sets flush_controller_. Not carried: synchronous_writer_id_, which only saves time, and
+// may_have_descriptor_, whose default leaves the answer to /proc.
 SavedFileHandle FileHandle::export_state(ObjectTables& tables) {
   return {.node = tables.nodes.add_object(get_node()),
           .file = tables.add_file(file_, get_node()),

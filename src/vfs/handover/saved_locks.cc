@@ -37,8 +37,8 @@ struct LockExporter {
   // No lock call runs, so nothing holds a mutex of `file`.
   SavedLockedFile export_file(const LockedFile& file) THREAD_ANNOTATION(no_thread_safety_analysis) {
     const auto& [inode_id, exclusive_turn_mutex, shared_turn_mutex, change_mutex, grant, fencing_key, validated_nodes,
-                 had_failed_flush, locks, scope, had_write_range, nodes, closed_handles, fenced_nodes,
-                 had_several_fenced_nodes, lock_time] = file;
+                 had_failed_flush, locks, scope, had_write_range, nodes, closed_handles, description_owners,
+                 fenced_nodes, had_several_fenced_nodes, lock_time] = file;
     SavedLockedFile saved{.inode_id = inode_id,
                           .fencing_key = fencing_key,
                           .validated_nodes = validated_nodes,

@@ -6,7 +6,7 @@
 
 namespace sparsefs::vfs {
 
-// Not carried: mappable_, whose default is a superset, and extension_, which only a running write sets.
+// Not carried: mappable_, whose default is a superset, and the members that describe a running change of the size.
 SavedPageCache PageCacheGuard::export_state() {
   const MutexLock lock(mutex_);
   return {.cached = cached_, .stale = stale_, .older_stale = older_stale_, .deferred = deferred_};
@@ -80,7 +80,7 @@ SavedNode KernelInode::export_state(ObjectTables& tables) {
           .commit_policy = commit_policy_,
           .has_positioned_writes = has_positioned_writes_,
           .has_set_id_bits = has_set_id_bits_,
-          .has_unknown_kernel_size = has_unknown_kernel_size_,
+          .has_unknown_kernel_size = has_unknown_kernel_size_ || has_unconfirmed_extension_,
           .has_stale_kernel_cache = has_stale_kernel_cache_,
           .is_size_change_pending = is_size_change_pending_,
           .was_size_withheld = was_size_withheld_,

@@ -284,6 +284,7 @@ void FileOpener::wait_for_truncations(KernelInode& node, const Caller& caller) {
 // The invalidation makes the kernel ignore the replies that are in flight with the old size, except for that of a
 // SETATTR. It does not correct the size that O_APPEND uses.
 Status FileOpener::replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context) {
+  node.get_page_cache().end_shrink();  // No page read may wait for the size, which follows the invalidation.
   drop_outdated_pages(environment_, inodes_, node, context);
   TRY(kernel_cache_.refresh_backing_size(node, *inodes_.get_file(node), context));
   const bool is_replaced = barrier_.replace_size(node.get_id(), context).has_value();

@@ -70,6 +70,7 @@ class FileHandle : public Handle {
   HandleMode get_mode() const { return mode_; }
   // Whether a mapping of this handle can dirty pages.
   bool is_mappable() const { return (open_flags_ & O_ACCMODE) == O_RDWR; }
+  bool writes_page_cache() const { return mode_ == HandleMode::kPageCache && (open_flags_ & O_ACCMODE) != O_RDONLY; }
   CacheGeneration get_generation() const { return generation_; }
   // If so, the page cache and the inode lock of this handle are not those of the file's writers.
   bool has_retired_generation() const { return generation_ != get_node()->get_handles().get_generation(); }
@@ -93,6 +94,13 @@ class FileHandle : public Handle {
   bool take_synchronous_write(ThreadId thread_id) {
     return thread_id != kUnknownThread && synchronous_writer_id_.compare_exchange_strong(thread_id, kUnknownThread);
   }
+
+  bool is_synchronous_writer(ThreadId thread_id) const {
+    return thread_id != kUnknownThread && synchronous_writer_id_ == thread_id;
+  }
+  // False after the RELEASE of the outer mount. Only mappings can then keep the handle.
+  bool may_have_descriptor() const { return may_have_descriptor_; }
+  void record_last_close() { may_have_descriptor_ = false; }
 
   bool has_requested_lock() const { return has_requested_lock_; }
   void record_lock_request() { has_requested_lock_ = true; }
@@ -143,6 +151,7 @@ class FileHandle : public Handle {
   std::atomic<bool> has_read_pages_ = false;
   std::atomic<bool> is_mapped_ = false;
   std::atomic<ThreadId> synchronous_writer_id_ = kUnknownThread;
+  std::atomic<bool> may_have_descriptor_ = true;
   std::atomic<bool> has_requested_lock_ = false;
   std::atomic<bool> has_taken_range_lock_ = false;
   std::atomic<bool> has_taken_non_sqlite_lock_ = false;

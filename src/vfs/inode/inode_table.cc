@@ -10,10 +10,11 @@ namespace {
 constexpr uint64_t kMinKeptPageBytes = 2 * kMiB;
 
 // For an open node. An unlinked file and a moved append are clean without a revision of their own,
-// and a revoked mapping can still change pages.
+// a commit that timed out may have applied without a record here, and a revoked mapping can still change pages.
 bool has_only_pages_of_head(KernelInode& node, const InodeState& state) {
   const overlay::FileState file = state.open.file->get_state();
   return !node.has_unknown_kernel_size() && !file.is_dirty && !file.is_unlinked &&
+         state.open.file->get_committed_sequence() == state.inode.head.sequence &&
          file.size == state.inode.head.revision.size &&
          !node.get_handles().may_have_revoked_mapping(node.get_handles().get_generation());
 }

@@ -180,6 +180,16 @@ class KernelInode {
   // The size changed without a successful reply that says so, and the kernel may append at the old size.
   bool has_unknown_kernel_size() const { return has_unknown_kernel_size_ || has_stale_kernel_cache_; }
   void mark_kernel_size_unknown() { has_unknown_kernel_size_ = true; }
+  // A passthrough write raises the outer inode's size only if its FSYNC succeeds, and a killed caller may send none.
+  // The first two calls precede and follow that FSYNC. The third is for any other write, which shows that it has
+  // failed.
+  void record_unconfirmed_extension() { has_unconfirmed_extension_ = true; }
+  void confirm_extension() { has_unconfirmed_extension_ = false; }
+  void detect_failed_extension() {
+    if (!has_unconfirmed_extension_) return;
+    mark_kernel_size_unknown();
+    has_unconfirmed_extension_ = false;
+  }
   // Makes the next open replace the kernel's pages and size.
   void mark_kernel_cache_stale() { has_stale_kernel_cache_ = true; }
   // A reply that changes the kernel's size makes its caller truncate the page cache with no lock, possibly after a
@@ -227,6 +237,7 @@ class KernelInode {
   std::atomic<bool> has_positioned_writes_ = false;
   std::atomic<bool> has_set_id_bits_ = false;
   std::atomic<bool> has_unknown_kernel_size_ = false;
+  std::atomic<bool> has_unconfirmed_extension_ = false;
   std::atomic<uint64_t> size_before_extension_ = kNoExtension;
   // The kernel's pages and size may be those of another revision. FileOpener clears it under `refresh_mutex_`.
   std::atomic<bool> has_stale_kernel_cache_ = false;

@@ -98,11 +98,13 @@ void LockReleaser::record_close(LockedFile& file, FileHandle& handle, const Call
   closed_handle.outcome = close.outcome;
   closed_handle.had_killed_process |= close.had_killed_process;
   closed_handle.was_file_clean = is_file_clean;
-  closed_handle.has_description_lock |= std::ranges::any_of(file.locks.list_locks(), [&](const FileLock& held_lock) {
-    return held_lock.handle == &handle && held_lock.family == LockFamily::kRecord &&
-           held_lock.owner != caller.lock_owner &&
-           (held_lock.process_id == process.id || process.id == kUnknownProcess);
-  });
+  for (const FileLock& held_lock : file.locks.list_locks()) {
+    if (held_lock.handle != &handle || held_lock.family != LockFamily::kRecord || held_lock.owner == caller.lock_owner)
+      continue;
+    const bool is_closers_lock = process.id != kUnknownProcess && held_lock.process_id == process.id;
+    closed_handle.has_description_lock |= is_closers_lock || process.id == kUnknownProcess;
+    if (is_closers_lock) file.description_owners[&handle] = held_lock.owner;
+  }
   std::set<ProcessId>& mapper_ids = closed_handle.mapper_ids;
   // No close removes kUnknownProcess.
   if (may_be_mapped) mapper_ids.insert(mapper_ids.size() < kMaxMapperCount ? process.id : kUnknownProcess);
@@ -164,6 +166,7 @@ void LockReleaser::release_handle(FileHandle& handle) {
 void LockReleaser::forget_closed_handle(LockedFile& file, const FileHandle& handle) {
   MutexLock lock(table_.mutex);
   file.closed_handles.erase(&handle);
+  file.description_owners.erase(&handle);
 }
 
 Status LockReleaser::flush_database_log(KernelInode& database, const std::string& suffix, const Caller& caller) {

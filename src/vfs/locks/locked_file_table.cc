@@ -70,10 +70,9 @@ void LockedFileTable::retire_reused_owner(LockedFile& file, const FileHandle& ha
   MutexLock lock(mutex);
   for (FileLock& held_lock : file.locks.locks) {
     if (!held_lock.has_same_owner(request) || held_lock.handle == &handle) continue;
-    // The owner of a POSIX lock may use several handles. Without its process ID, it looks like that of an OFD lock.
-    const auto closed = file.closed_handles.find(held_lock.handle);
-    const bool is_ofd_lock = closed != file.closed_handles.end() && closed->second.has_description_lock &&
-                             held_lock.process_id != kUnknownProcess;
+    // The owner of a POSIX lock may use several handles.
+    const auto found = file.description_owners.find(held_lock.handle);
+    const bool is_ofd_lock = found != file.description_owners.end() && found->second == held_lock.owner;
     if (held_lock.family == LockFamily::kFlock || is_ofd_lock) held_lock.owner = ++index.detached_owner_count;
   }
 }

@@ -48,6 +48,9 @@ struct LockedFile {
   bool had_write_range = false;        // An exclusive key on part of the file, since the grant became exclusive.
   std::set<KernelInodePointer> nodes;  // Those through which a lock was requested.
   std::map<const void*, ClosedHandle> closed_handles;  // Those that hold a lock.
+  // The owner of the OFD locks of each of those, if a close by its process has shown it. A handover leaves it out,
+  // because it matters only until the RELEASE of the outer mount.
+  std::map<const void*, uint64_t> description_owners;
   // The kernel inodes that have got `fencing_key`. With `visibility=open`, a file can be open at several revisions.
   std::set<KernelInodePointer> fenced_nodes;
   bool had_several_fenced_nodes = false;  // Since the grant became exclusive.

@@ -1,7 +1,9 @@
 #include "vfs/process/file_references.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -12,10 +14,21 @@ namespace {
 
 using procfs::TaskId;
 
+// For a task that has a descriptor of the file. Before Linux 5.14, each of its descriptors may be that one.
+bool may_have_access_mode(TaskId id, ino_t inode_number, AccessModes modes) {
+  const auto descriptors = procfs::list_descriptors(id);
+  return modes.any() && (!descriptors || std::ranges::any_of(*descriptors, [&](int descriptor) {
+           const auto state = procfs::read_descriptor_state(id, descriptor);
+           if (!state) return state.error().code != ErrorCode::kNotFound;
+           return state->inode_number.value_or(inode_number) == inode_number && (state->open_flags & O_PATH) == 0 &&
+                  modes[state->open_flags & O_ACCMODE];
+         }));
+}
+
 class ReferenceScanner {
  public:
-  ReferenceScanner(dev_t device, const std::set<ino_t>& inode_numbers) : device_(device) {
-    for (const ino_t inode_number : inode_numbers) references_[inode_number] = {};
+  ReferenceScanner(dev_t device, const AccessModesByInode& files) : device_(device), files_(files) {
+    for (const auto& [inode_number, modes] : files) references_[inode_number] = {};
   }
 
   bool find_descriptor(TaskId thread_id) {
@@ -85,15 +98,21 @@ class ReferenceScanner {
   }
 
   void scan_descriptors(TaskId id) {
+    std::set<ino_t> inode_numbers;
     for (const procfs::FileIdentity& file : take_list(id, procfs::list_open_files(id))) {
-      if (FileReferences* references = find_references(file)) {
-        if (!std::exchange(references->has_descriptor, true)) ++held_file_count_;
-        references->holder_id = id;
-      }
+      if (find_references(file) != nullptr) inode_numbers.insert(file.inode_number);
+    }
+    for (const ino_t inode_number : inode_numbers) {
+      FileReferences& references = references_.at(inode_number);
+      if (references.has_descriptor || !may_have_access_mode(id, inode_number, files_.at(inode_number))) continue;
+      references.has_descriptor = true;
+      references.holder_id = id;
+      ++held_file_count_;
     }
   }
 
   const dev_t device_;
+  const AccessModesByInode files_;
   ReferencesByInode references_;
   size_t held_file_count_ = 0;
   std::optional<uint64_t> uninspected_start_time_;
@@ -102,13 +121,13 @@ class ReferenceScanner {
 
 }  // namespace
 
-ReferencesByInode scan_file_references(dev_t device, const std::set<ino_t>& inode_numbers,
+ReferencesByInode scan_file_references(dev_t device, const AccessModesByInode& files,
                                        const ListMappings& list_mappings) {
-  return ReferenceScanner(device, inode_numbers).scan_processes(list_mappings);
+  return ReferenceScanner(device, files).scan_processes(list_mappings);
 }
 
-bool has_file_descriptor(uint32_t thread_id, dev_t device, ino_t inode_number) {
-  return ReferenceScanner(device, {inode_number}).find_descriptor(thread_id);
+bool has_file_descriptor(uint32_t thread_id, dev_t device, ino_t inode_number, AccessModes modes) {
+  return ReferenceScanner(device, {{inode_number, modes}}).find_descriptor(thread_id);
 }
 
 }  // namespace sparsefs::vfs

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <bitset>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -24,6 +25,11 @@ struct FileReferences {
   bool has_blocked_process = false;                // Its mappings could not be read in time.
 };
 
+// The values of O_ACCMODE with which a descriptor counts. One with O_PATH never does.
+using AccessModes = std::bitset<4>;
+using AccessModesByInode = std::map<ino_t, AccessModes>;
+inline constexpr AccessModes kAllAccessModes{0b1111};
+
 using ReferencesByInode = std::map<ino_t, FileReferences>;
 
 // Like procfs::list_mappings(). kUnavailable stands for a blocked process.
@@ -31,9 +37,9 @@ using ListMappings = std::function<Result<std::vector<procfs::Mapping>>(procfs::
 
 // Reads the descriptors and mappings of every process, and stops once each file has a descriptor. It sends no
 // request to any filesystem but /proc.
-ReferencesByInode scan_file_references(dev_t device, const std::set<ino_t>& inode_numbers,
+ReferencesByInode scan_file_references(dev_t device, const AccessModesByInode& files,
                                        const ListMappings& list_mappings);
 // Reads one descriptor table. False if unknown.
-bool has_file_descriptor(uint32_t thread_id, dev_t device, ino_t inode_number);
+bool has_file_descriptor(uint32_t thread_id, dev_t device, ino_t inode_number, AccessModes modes);
 
 }  // namespace sparsefs::vfs

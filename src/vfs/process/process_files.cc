@@ -84,15 +84,16 @@ std::optional<size_t> count_writable_descriptors(TaskId id, procfs::FileIdentity
   const auto descriptors = procfs::list_descriptors(thread_id);
   if (!descriptors) return procfs::is_absent(id) ? std::optional<size_t>(0) : std::nullopt;
   size_t descriptor_count = 0;
+  std::map<uint64_t, bool> is_on_device;  // By mount ID. Each entry costs a read of all mounts.
   for (const int descriptor : *descriptors) {
     const auto state = procfs::read_descriptor_state(thread_id, descriptor);
     if (has_error_code(state, ErrorCode::kNotFound)) continue;
     if (!state || !state->inode_number) return std::nullopt;
     const bool is_selected = (state->open_flags & O_ACCMODE) != O_RDONLY && (state->open_flags & excluded_flags) == 0;
-    if (is_selected && state->inode_number == file.inode_number &&
-        may_be_on_device(thread_id, state->mount_id, file.device)) {
-      ++descriptor_count;
-    }
+    if (!is_selected || state->inode_number != file.inode_number) continue;
+    const auto [mount, is_new] = is_on_device.try_emplace(state->mount_id);
+    if (is_new) mount->second = may_be_on_device(thread_id, state->mount_id, file.device);
+    if (mount->second) ++descriptor_count;
   }
   return descriptor_count;
 }

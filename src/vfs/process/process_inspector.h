@@ -32,7 +32,8 @@ struct PathArgument {
 struct WriteCall {
   ByteRange range;  // Its offset is unused if the call appends.
   size_t buffer_count = 1;
-  bool has_append_flag = false;  // RWF_APPEND.
+  bool has_append_flag = false;     // RWF_APPEND.
+  bool has_no_append_flag = false;  // RWF_NOAPPEND.
 };
 
 using ProcessId = uint32_t;
@@ -115,9 +116,9 @@ class ProcessInspector {
   // Only a hint, since another thread may have overwritten the path. Nothing if unknown.
   virtual std::optional<PathArgument> read_path_argument(ThreadId thread_id) = 0;
   // Can block while any process is in an exec.
-  virtual ReferencesByInode find_file_references(dev_t device, const std::set<ino_t>& inode_numbers) = 0;
+  virtual ReferencesByInode find_file_references(dev_t device, const AccessModesByInode& files) = 0;
   // Can block while that process is in an exec. False if unknown.
-  virtual bool has_descriptor(ThreadId thread_id, dev_t device, ino_t inode_number) = 0;
+  virtual bool has_descriptor(ThreadId thread_id, dev_t device, ino_t inode_number, AccessModes modes) = 0;
   // Tells truncate(2) from the truncation in an open with O_TRUNC. False if unknown.
   virtual bool is_truncating_by_path(ThreadId thread_id) = 0;
   // Whether the thread's open has O_CREAT. Nothing if unknown.

@@ -52,7 +52,8 @@ std::optional<WriteCall> ProcfsInspector::find_write_call(ThreadId thread_id, si
   if (!offset) return std::nullopt;
   const std::optional<uint64_t> length = call->is_vector() ? read_vector_length(thread_id, *call) : call->count;
   if (!length) return std::nullopt;
-  return WriteCall{{*offset, std::min(*length, kMaxCallLength)}, buffer_count, call->has_append_flag};
+  return WriteCall{
+      {*offset, std::min(*length, kMaxCallLength)}, buffer_count, call->has_append_flag, call->has_no_append_flag};
 }
 
 std::optional<uint64_t> ProcfsInspector::read_vector_length(ThreadId thread_id, const TransferCall& call) {

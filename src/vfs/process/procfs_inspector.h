@@ -31,12 +31,11 @@ class ProcfsInspector final : public ProcessInspector {
   std::optional<CallId> identify_path_call(ThreadId thread_id) override;
   void record_lookup(ThreadId thread_id, uint32_t mode) override;
   std::optional<PathArgument> read_path_argument(ThreadId thread_id) override;
-  ReferencesByInode find_file_references(dev_t device, const std::set<ino_t>& inode_numbers) override {
-    return scan_file_references(device, inode_numbers,
-                                std::bind_front(&MappingReader::list_mappings, &mapping_reader_));
+  ReferencesByInode find_file_references(dev_t device, const AccessModesByInode& files) override {
+    return scan_file_references(device, files, std::bind_front(&MappingReader::list_mappings, &mapping_reader_));
   }
-  bool has_descriptor(ThreadId thread_id, dev_t device, ino_t inode_number) override {
-    return can_inspect(thread_id) && has_file_descriptor(thread_id, device, inode_number);
+  bool has_descriptor(ThreadId thread_id, dev_t device, ino_t inode_number, AccessModes modes) override {
+    return can_inspect(thread_id) && has_file_descriptor(thread_id, device, inode_number, modes);
   }
   bool is_truncating_by_path(ThreadId thread_id) override;
   std::optional<bool> is_creating(ThreadId thread_id) override;

@@ -59,12 +59,15 @@ std::optional<TransferCall> decode_transfer(const SystemCall& call, const Transf
   uint64_t offset = static_cast<Word>(call.arguments[3]);
   if constexpr (sizeof(Word) < sizeof offset) offset |= call.arguments[4] << 32;
   constexpr uint64_t kUseFilePosition = UINT64_MAX;
+  constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9, which the headers lack.
+  const uint64_t flags = number == numbers.flagged_vector ? call.arguments[5] : 0;
   return TransferCall{.descriptor = static_cast<int>(call.arguments[0]),
                       .address = static_cast<Word>(call.arguments[1]),
                       .count = static_cast<Word>(call.arguments[2]),
                       .offset = is_positioned && offset != kUseFilePosition ? std::optional(offset) : std::nullopt,
                       .vector_word_size = is_vector ? sizeof(Word) : 0,
-                      .has_append_flag = number == numbers.flagged_vector && (call.arguments[5] & RWF_APPEND) != 0};
+                      .has_append_flag = (flags & RWF_APPEND) != 0,
+                      .has_no_append_flag = (flags & kNoAppendFlag) != 0};
 }
 
 std::optional<TransferCall> decode_transfer(const SystemCall& call, const TransferNumbers& native_numbers,

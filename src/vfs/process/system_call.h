@@ -21,11 +21,12 @@ inline constexpr uint64_t kMaxCallLength = 0x7ffff000;  // MAX_RW_COUNT.
 // read(2), write(2) or a variant.
 struct TransferCall {
   int descriptor = -1;
-  uint64_t address = 0;            // Of the buffer, or of the vector of buffers.
-  uint64_t count = 0;              // Of bytes, or of the vector's elements.
-  std::optional<uint64_t> offset;  // Absent if the call uses the file position.
-  size_t vector_word_size = 0;     // The size of each of the two fields of an element, or 0 without a vector.
-  bool has_append_flag = false;    // RWF_APPEND.
+  uint64_t address = 0;             // Of the buffer, or of the vector of buffers.
+  uint64_t count = 0;               // Of bytes, or of the vector's elements.
+  std::optional<uint64_t> offset;   // Absent if the call uses the file position.
+  size_t vector_word_size = 0;      // The size of each of the two fields of an element, or 0 without a vector.
+  bool has_append_flag = false;     // RWF_APPEND.
+  bool has_no_append_flag = false;  // RWF_NOAPPEND.
 
   bool is_vector() const { return vector_word_size > 0; }
   bool operator==(const TransferCall&) const = default;

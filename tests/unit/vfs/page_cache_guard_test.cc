@@ -42,6 +42,17 @@ TEST(PageCacheGuardTest, ForgottenPageKeepsNoStaleBytes) {
   EXPECT_EQ(write_back_page(guard), std::vector{kPage});
 }
 
+TEST(PageCacheGuardTest, OnlyAReadAfterAShrinkLeavesAPageBeyondTheSize) {
+  PageCacheGuard guard;
+  guard.record_page_read(kPage);
+  guard.begin_shrink(kPage.end());
+  guard.end_shrink();
+  EXPECT_FALSE(guard.may_have_pages_beyond(0));
+  guard.record_page_read(kPage);
+  EXPECT_TRUE(guard.may_have_pages_beyond(kPage.offset));
+  EXPECT_FALSE(guard.may_have_pages_beyond(kPage.offset + 1));
+}
+
 TEST(PageCacheGuardTest, LastPageGetsNoAppendedBytesBeforeTheKernelHasTheirSize) {
   PageCacheGuard guard;
   guard.record_page_read(kPage);

@@ -52,5 +52,39 @@ TEST(WriteGateTest, AnyHolderOfTheInodeLockEndsTheWaitForTheBarrier) {
   EXPECT_FALSE(try_write(gate, kWriter));
 }
 
+TEST(WriteGateTest, EachCacheGenerationCanWaitForItsOwnBarrier) {
+  WriteGate gate;
+  ASSERT_TRUE(try_write(gate, kWriter));
+  auto closure = gate.close_between_writes(kSyncer, [&](const std::stop_token&) {
+    EXPECT_TRUE(gate.close_between_writes(kSyncer + 2, [&](const std::stop_token&) {
+      gate.record_inode_lock();
+      return Status();
+    }));
+    return Status();
+  });
+  ASSERT_TRUE(closure);
+  EXPECT_FALSE(try_write(gate, kWriter));
+  closure->reset();
+  EXPECT_TRUE(try_write(gate, kWriter));
+}
+
+TEST(WriteGateTest, OnlyAPauseAfterTrackedWritesReplacesTheBarrier) {
+  for (const bool is_tracked : {true, false}) {
+    WriteGate gate;
+    auto admission = gate.admit_write({.thread_id = kWriter}).value();
+    EXPECT_FALSE(gate.count_writes_if_idle());
+    if (!is_tracked) gate.record_untracked_write();
+    admission.reset();
+    const auto closure = gate.close_between_writes(kSyncer, [&](const std::stop_token& closure_token) {
+      const uint64_t write_count = gate.count_writes_if_idle().value();
+      EXPECT_TRUE(try_write(gate, kWriter));
+      EXPECT_FALSE(gate.try_close_idle_gate(write_count));
+      EXPECT_EQ(gate.try_close_idle_gate(write_count + 1), is_tracked);
+      return fail_barrier(closure_token);
+    });
+    EXPECT_EQ(closure.has_value(), is_tracked);
+  }
+}
+
 }  // namespace
 }  // namespace sparsefs::vfs
