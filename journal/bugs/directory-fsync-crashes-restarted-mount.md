@@ -1,16 +1,11 @@
-# `fsync` of an old directory descriptor crashes a restarted mount
+# `fsync` of an old directory descriptor crashed a restarted mount
 
-**Found by.** A language model that tested the code without having written it.
+**Found by** a language model that tested release 0.5.0.
 
-**Symptom.** A process had a directory open when the mount crashed. After the restart it called `fsync` on that descriptor, as
-programs do after a rename. The new mount process died with no log line, and every job of the host lost its unsynced writes
-again. Each retry after a restart repeats that. Any user can do it.
+**Symptom.** A process had a directory open when the mount crashed, and called `fsync` on it after the restart. The new process died, with every unsynced write of the host.
 
-**Cause.** A directory's node is restored after a crash, but its handles are not. `check_for_lost_state`
-(`src/fuse/crash_recovery.cc`) looks the handle up for `READDIR`, `RELEASEDIR` and `IOCTL`, and not for `FSYNCDIR`.
-`handle_fsyncdir` then uses the null pointer from `HandleTable::find_handle`.
+**Cause.** A directory's node is restored after a crash, but its handles are not. `check_for_lost_state` looked the handle up for `READDIR`, `RELEASEDIR` and `IOCTL`, and not for `FSYNCDIR`.
 
-**Open.** Reopen directories after `ENOTCONN`, or restart with `umount` first.
+**Fix.** It gives `ENOTCONN` too. Of the handlers that use a handle, no other can receive one of a directory, and a file that had a handle is not restored.
 
-**Test.** `test_fsync_of_a_directory_descriptor_from_before_a_crash_keeps_the_mount_running` in
-`tests/integration/faults/test_calls_after_a_crash.py`, an expected failure.
+**Test.** `test_fsync_of_a_directory_descriptor_from_before_a_crash_keeps_the_mount_running`.

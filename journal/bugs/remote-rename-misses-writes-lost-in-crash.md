@@ -1,15 +1,14 @@
-# A rename on another host misses the writes that a crash has lost
+# A rename on another host missed the writes that a crash had lost
 
-**Found by.** A language model that tested the code without having written it.
+**Found by** a language model that tested release 0.5.0.
 
-**Symptom.** A mount crashed while a rank had unsynced writes to its shard, and restarted. The rank exited with 0. Ten seconds
-later, `mv run.tmp run` on another host succeeded, and published the old or empty shard. On the rank's host that rename gives
-`EIO`, and after a `SIGTERM` to the mount it does on every host.
+**Symptom.** A mount crashed while a rank had unsynced writes to its shard, and restarted. `mv run.tmp run` on another host then published the old shard.
 
-**Cause.** The constructor of `DiscardTable` turns each dirty file of `discards.jsonl` into a local entry. Nothing stores its
-`unsynced/` key in etcd: `MissingKeyWriter` gets only the discards of the running process.
+**Cause.** The new process turned each dirty file of `discards.jsonl` into a local error, but stored no `unsynced/` key in etcd.
 
-**Open.** The restarted mount could store the keys. The time until the restart would remain. Check `fsync` or `close` in each rank.
+**Fix.** It stores those keys before it serves. The log lacks the base of the writes, so the key names the present head, unless another host has committed that after the log's last line.
+No other host can know of the loss before the mount starts again.
 
-**Test.** `test_rename_on_another_host_reports_the_writes_that_a_crash_has_lost` in
-`tests/integration/faults/test_calls_after_a_crash.py`, an expected failure.
+**Cost.** Four requests to etcd at the start for each file that was dirty. A clock skew between two hosts can give one needless `EIO`, or miss one.
+
+**Test.** `test_rename_on_another_host_reports_the_writes_that_a_crash_has_lost` and `test_save_that_followed_the_crash_on_another_host_is_renamed`.

@@ -171,8 +171,10 @@ int check_for_lost_state(const ConnectionState& connection, ByteSpan request) {
     case kCopyFileRangeOpcode:
     case kCopyFileRange64Opcode:
       return is_lost || is_node_lost(connection, decode_argument<uint64_t>(request, kTargetNodeOffset)) ? ENOTCONN : 0;
+    // A directory is restored without its handles, so these are all the requests that name the handle of one.
     case FUSE_READDIR:
     case FUSE_READDIRPLUS:
+    case FUSE_FSYNCDIR:
     case FUSE_RELEASEDIR:
     case FUSE_IOCTL:
       return is_lost || HandleTable::find_handle(decode_argument<uint64_t>(request)) == nullptr ? ENOTCONN : 0;

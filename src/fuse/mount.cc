@@ -90,6 +90,7 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
   vfs::DiscardTable& discards = server.filesystem.get_committer().get_discards();
   discards.set_log_failure_callback([&] { server.recovery_table.mark_discard_log_incomplete(); });
   Status started = is_takeover ? Status() : session.share_connection();
+  if (!is_takeover) server.filesystem.get_committer().report_crashed_writes();
   server.barrier.enable_requests();
   session.start_serving();
   if (started) {

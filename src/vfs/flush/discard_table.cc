@@ -60,11 +60,16 @@ DiscardTable::DiscardTable(const Environment& environment)
       processes_(environment.services.processes),
       directory_tree_(environment.services.directory_tree),
       log_(environment.services.discard_log_path) {
+  struct stat attributes{};
+  std::ignore = ::stat(environment.services.discard_log_path.c_str(), &attributes);
+  const Timestamp log_time(std::chrono::seconds(attributes.st_mtim.tv_sec) +
+                           std::chrono::nanoseconds(attributes.st_mtim.tv_nsec));
   // Writes nothing, because the previous process still owns the file during a handover.
   for (auto& [inode_id, record] : log_.read_records()) {
     if (record.entry) entries_[inode_id] = *std::move(record.entry);
     if (record.target) unchecked_names_[inode_id] = {*std::move(record.target), /*is_from_log=*/true};
     if (!record.dirty_directory_id) continue;
+    crashed_files_[inode_id] = log_time;
     if (!record.entry && !record.mapped_node_ids.empty())
       crashed_mappings_[inode_id] = std::move(record.mapped_node_ids);
     add_entry(inode_id, {.death_time = processes_.get_current_time(),
@@ -231,6 +236,12 @@ void DiscardTable::resolve_crashed_mappings(const std::set<KernelInodeId>& clean
     unchecked_names_.erase(inode_id);
   }
   store_all_records();  // After the next crash, those node IDs would mean other pages.
+}
+
+std::map<InodeId, Timestamp> DiscardTable::take_crashed_files() {
+  MutexLock lock(mutex_);
+  if (!crashed_files_.empty()) store_all_records();  // The next process must not take them for a second crash.
+  return std::exchange(crashed_files_, {});
 }
 
 void DiscardTable::set_log_failure_callback(std::function<void()> on_failure) {

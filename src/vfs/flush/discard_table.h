@@ -67,6 +67,8 @@ class DiscardTable {
   // Must precede the first request, except after a handover. Removes the entries that the constructor has made only for
   // mappings of `clean_node_ids`, which had no dirty page when the previous process crashed.
   void resolve_crashed_mappings(const std::set<KernelInodeId>& clean_node_ids) EXCLUDES(mutex_);
+  // Returns the files for which the constructor has made entries, once, each with the time of the log's last line.
+  std::map<InodeId, Timestamp> take_crashed_files() EXCLUDES(mutex_);
   // See DiscardLog::set_failure_callback(). `on_failure` runs under the table's mutex.
   void set_log_failure_callback(std::function<void()> on_failure) EXCLUDES(mutex_);
 
@@ -124,6 +126,7 @@ class DiscardTable {
   std::map<InodeId, UncheckedTarget> unchecked_names_ GUARDED_BY(mutex_);
   // The constructor's entries that may have lost nothing, with DiscardLog::Record::mapped_node_ids.
   std::map<InodeId, std::set<KernelInodeId>> crashed_mappings_ GUARDED_BY(mutex_);
+  std::map<InodeId, Timestamp> crashed_files_ GUARDED_BY(mutex_);  // Not carried: a handover has no crash.
   DiscardLog log_ GUARDED_BY(mutex_);
 };
 

@@ -1,6 +1,7 @@
 #include "vfs/flush/file_committer.h"
 
 #include "metadata/edit/edit_names.h"
+#include "vfs/flush/crashed_writes.h"
 #include "vfs/io_error.h"
 
 namespace sparsefs::vfs {
@@ -16,6 +17,8 @@ Status make_unknown_closer_error(const Caller& caller) {
 
 FileCommitter::FileCommitter(const Environment& environment, InodeTable& inodes)
     : processes_(environment.services.processes), shared_{environment, inodes} {}
+
+void FileCommitter::report_crashed_writes() { mark_crashed_writes(shared_); }
 
 Status FileCommitter::discard_failed_changes(KernelInode& node, std::optional<ThreadId> opener_id,
                                              const CallContext& context) {

@@ -42,6 +42,8 @@ class FileCommitter {
   bool is_publishing_first_save(KernelInode& node) EXCLUDES(mutex_);
   // See DraftSaver::wait_until_saved().
   Status wait_until_draft_is_saved(InodeId inode_id, const CallContext& context);
+  // See vfs::mark_crashed_writes().
+  void report_crashed_writes();
   DiscardTable& get_discards() { return shared_.discards; }
   // The file no longer depends on any change that was discarded.
   void record_truncation_to_zero(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
