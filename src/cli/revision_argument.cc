@@ -15,7 +15,9 @@ Result<etcd::Sequence> resolve_revision_argument(const std::filesystem::path& pa
   const size_t min_prefix_length = may_be_sequence ? kShortRevisionLength : 4;
   std::map<std::string, etcd::Sequence> prefix_matches;  // A restore repeats a revision ID.
   size_t age = 0;
-  for (const nlohmann::json& entry : TRY(fuse::query_mount(path, {{"command", "log"}}))) {
+  // This host already shows the bytes of a background commit, so those are what the user counts from.
+  const nlohmann::json query{{"command", "log"}, {"waits_for_commits", name.starts_with("head")}};
+  for (const nlohmann::json& entry : TRY(fuse::query_mount(path, query))) {
     const etcd::Sequence sequence = entry["sequence"];
     const std::string revision = entry["revision"];
     if (name == std::to_string(sequence)) return sequence;

@@ -7,6 +7,7 @@
 #include "vfs/control/control_names.h"
 #include "vfs/edit/clone_origins.h"
 #include "vfs/edit/edit_publisher.h"
+#include "vfs/edit/pending_commits.h"
 #include "vfs/edit/target_path.h"
 #include "vfs/edit/working_copies.h"
 #include "vfs/edit/write_settler.h"
@@ -99,6 +100,12 @@ Status run_lease_action(EditCall& call, const Query& query) {
 
 bool EditQueries::needs_write_token(const json& action) {
   return action == "create" || action == "set_origin" || action == "publish";
+}
+
+Status EditQueries::wait_for_commits(InodeId inode_id, const Caller& caller) {
+  const EditCall call{services_, caller, snapshots_.make_contexts(caller.stop_token)};
+  TRY(PendingCommits(call).wait_for_local_commits({inode_id}));
+  return {};
 }
 
 Result<json> EditQueries::run_query(KernelInodeKind kind, const Inode& inode, std::string_view text,

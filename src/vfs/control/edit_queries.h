@@ -17,6 +17,8 @@ class EditQueries {
       : services_{environment, inodes, name_locks, committer, file_locks}, snapshots_(snapshots), authors_(authors) {}
 
   // `kind` and `inode` are those of the queried handle.
+  // Returns once this host has no background commit of the file whose writers are gone.
+  Status wait_for_commits(InodeId inode_id, const Caller& caller);
   Result<nlohmann::json> run_query(KernelInodeKind kind, const Inode& inode, std::string_view text,
                                    const Caller& caller);
 

@@ -11,7 +11,6 @@ from support.jobs import WRITE_DELTA, Job
 SELECTION_TIMEOUT_SECONDS = 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="head~1 does not count the commit of the killed job")
 def test_restore_after_a_killed_save_selects_the_last_complete_revision(testbed):
     testbed.publish_file()
     expected = testbed.publish_file()
