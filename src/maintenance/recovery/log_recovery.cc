@@ -197,6 +197,23 @@ Result<RecoverySummary> LogRecovery::roll_back(metadata::BackupContents backup, 
   return start_generation(etcd_target, read_contents);
 }
 
+// The seal of an interrupted restore changes only the generation ID. A finished one also exceeds every earlier
+// sequence.
+Status LogRecovery::check_log_not_taken() {
+  const LogState state = TRY(read_log());
+  const CallContext context = contexts_.make_context();
+  const etcd::RestoreGeneration generation = TRY(etcd::read_restore_generation(etcd_, context));
+  const etcd::Sequence sequence = TRY(etcd_.execute({.on_success = {etcd::Get{keys::kFormat}}}, context)).revision;
+  if (!generation.has_identity() || generation.random_id == state.generation_id ||
+      sequence >= state.last_record.sequence) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "nothing was restored, because a later restore has taken the metadata log from this etcd cluster. "
+                    "To test the backup, empty this cluster first. To make it the one that serves and roll back, first "
+                    "run `sparsefs metadata restore --from-store --overwrite`");
+}
+
 Result<std::optional<RecoverySummary>> LogRecovery::attach_detached_etcd() {
   const Target target = TRY(inspect_etcd(TRY(read_log())));
   if (target.is_current()) return std::nullopt;

@@ -27,6 +27,8 @@ class LogRecovery {
   Result<RecoverySummary> recover_confirmed_state(bool overwrite);
   // Gives the state of `backup`; see plan_rollback().
   Result<RecoverySummary> roll_back(metadata::BackupContents backup, bool overwrite);
+  // Fails with kConflict if etcd holds a generation that a later one has replaced, as in another etcd cluster.
+  Status check_log_not_taken();
   // If etcd was restored without the log, rolls back to its present contents. Otherwise returns nothing.
   Result<std::optional<RecoverySummary>> attach_detached_etcd();
 

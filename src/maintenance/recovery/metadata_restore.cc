@@ -8,6 +8,7 @@
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
 #include "store/anchor/node_anchor.h"
+#include "store/s3/s3_move_notice.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -52,6 +53,7 @@ class MetadataRestore {
   Result<RestoreOutcome> restore_from_store(const RestoreRequest& request) {
     RecoveryStore store = TRY(open_store());
     if (!store.has_log) return restore_from_catalog(environment_, etcd_, request);
+    if (environment_.store.s3) TRY(check_prefix_not_left(store));
     if (!request.backup_id) {
       auto summary = make_recovery(store).recover_confirmed_state(request.overwrite);
       if (!has_error_code(summary, ErrorCode::kNotFound)) return finish(Kind::kRecovery, TRY(std::move(summary)));
@@ -65,6 +67,7 @@ class MetadataRestore {
     metadata::BackupContents backup = TRY(metadata::read_backup(request.path));
     Result<RecoveryStore> store = open_store(kOptionalStoreTimeout);
     if (store && store->has_log && store->serves_etcd) {
+      TRY(make_recovery(*store).check_log_not_taken());
       return finish(Kind::kRollback, TRY(make_recovery(*store).roll_back(std::move(backup), request.overwrite)));
     }
     if (TRY(was_attached_to_log(etcd_, contexts_.make_context()))) {
@@ -83,6 +86,18 @@ class MetadataRestore {
   }
 
  private:
+  Status check_prefix_not_left(RecoveryStore& store) {
+    const store::S3Options& options = environment_.store.s3.value();
+    const CallContext context = contexts_.make_context();
+    const auto notice = TRY(store::read_move_notice(*TRY(store::open_s3_bucket(options, context)), context));
+    if (!notice || TRY(read_log_state(*store.anchor, context)).state.last_record.sequence >= notice->sequence)
+      return {};
+    return make_error(ErrorCode::kConflict,
+                      "nothing was restored, because {} is an outdated copy: the cluster has moved to {}. Check "
+                      "s3.endpoint, s3.bucket and s3.prefix. To give up every later commit, delete the object {}",
+                      options.format_location(), notice->destination, store::kMoveNoticeKey);
+  }
+
   Result<bool> has_running_node(const metadata::BackupContents& backup) {
     const auto key = std::ranges::find(backup.keys, metadata::keys::kStorePlacement, &etcd::Put::key);
     if (key == backup.keys.end()) return false;

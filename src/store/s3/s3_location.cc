@@ -8,18 +8,30 @@
 #include "metadata/collection_roots.h"
 #include "metadata/keys.h"
 #include "net/retry.h"
+#include "store/s3/s3_missing_chunks.h"
+#include "store/s3/s3_move_notice.h"
 #include "store/s3/s3_object.h"
 
 namespace sparsefs::store {
 namespace {
 
 constexpr int kMaxSnapshotCount = 3;
+constexpr size_t kMaxAliasCount = 64;
 
-std::string encode_record(const std::string& name, const std::string& object_key) {
-  return etcd::Json{{"name", name}, {"object_key", object_key}}.dump();
+std::string format_name(const S3Options& options) {
+  return options.format_location() + (options.endpoint.empty() ? "" : " at " + options.endpoint);
 }
 
-// Returns the root nodes of the last commit and of the last upload, which are the last objects that a copy receives.
+// Returns `options` with the bucket and the prefix of `name`, a result of format_name().
+S3Options replace_location(S3Options options, std::string_view name) {
+  name = name.substr(0, name.find(' '));
+  name.remove_prefix(std::min(name.size(), std::string_view("s3://").size()));
+  options.bucket = name.substr(0, name.find('/'));
+  options.prefix = name.substr(std::min(name.size(), options.bucket.size() + 1));
+  return options;
+}
+
+// Returns the root nodes of the last commit and of the last upload.
 std::vector<format::ChunkRef> list_newest_root_nodes(const metadata::RootSnapshot& snapshot) {
   std::vector<std::pair<etcd::Sequence, format::ChunkRef>> nodes;
   const auto add_revision = [&](etcd::Sequence sequence, const format::Revision& revision) {
@@ -37,9 +49,13 @@ std::vector<format::ChunkRef> list_newest_root_nodes(const metadata::RootSnapsho
 }  // namespace
 
 S3Location::S3Location(S3Bucket& bucket, const S3Options& options, etcd::KeyValueStore& etcd)
-    : bucket_(bucket),
-      etcd_(etcd),
-      name_(options.format_location() + (options.endpoint.empty() ? "" : " at " + options.endpoint)) {}
+    : bucket_(bucket), etcd_(etcd), options_(options), name_(format_name(options)) {}
+
+std::string S3Location::Record::encode() const {
+  etcd::Json json{{"name", name}, {"object_key", object_key}};
+  if (!aliases.empty()) json["aliases"] = aliases;
+  return json.dump();
+}
 
 Status S3Location::check_current(const CallContext& context) {
   TRY(read_verified_record(context));
@@ -75,15 +91,26 @@ Status S3Location::finish_adoption(const CallContext& context) {
   if (!is_adoption_pending_) return {};
   const ContextFactory contexts(context);
   if (const Record record = TRY(read_verified_record(context)); record.name != name_) {
-    const std::string object_key = TRY(create_object(context));
+    Record next{name_, TRY(create_object(context))};
+    // Hosts with different endpoints replace the record at each start, and must not list the prefix each time.
+    if (record.mod_revision != 0 && format_name(replace_location(options_, record.name)) == name_) {
+      next.aliases = record.aliases;
+      next.aliases.push_back(record.name);
+    }
+    const bool is_known_alias = std::erase(next.aliases, name_) > 0;
+    if (next.aliases.size() > kMaxAliasCount) next.aliases.erase(next.aliases.begin());
     TRY(check_newest_revisions(contexts.make_context()));
-    TRY(replace_record(record.mod_revision, object_key, contexts.make_context()));
+    if (record.mod_revision != 0 && !is_known_alias) TRY(check_all_revisions(contexts.make_context()));
+    const Record stored = TRY(replace_record(record.mod_revision, next, contexts.make_context()));
     // A commit to the previous prefix may have preceded the new record, and none can follow it.
     if (Status status = check_newest_revisions(contexts.make_context()); !status) {
-      TRY(revert_record(record, object_key, contexts.make_context()));
+      TRY(revert_record(record, next, contexts.make_context()));
       return status;
     }
-    if (record.mod_revision != 0) spdlog::info("the cluster now uses {}, and last used {}", name_, record.name);
+    if (record.mod_revision != 0) {
+      spdlog::info("the cluster now uses {}, and last used {}", name_, record.name);
+      notify_previous_prefix(record.name, stored, contexts.make_context());
+    }
   }
   is_adoption_pending_ = false;
   return {};
@@ -92,7 +119,17 @@ Status S3Location::finish_adoption(const CallContext& context) {
 Status S3Location::force_prefix(const CallContext& context) {
   const std::string object_key = TRY(create_object(context));
   const auto key = TRY(etcd_.get(metadata::keys::kS3Location, context));
-  return replace_record(key ? key->mod_revision : 0, object_key, context);
+  TRY(replace_record(key ? key->mod_revision : 0, {name_, object_key}, context));
+  return {};
+}
+
+void S3Location::notify_previous_prefix(const std::string& previous_name, const Record& record,
+                                        const CallContext& context) {
+  const S3Options previous = replace_location(options_, previous_name);
+  if (format_name(previous) != previous_name) return;
+  if (const auto bucket = open_s3_bucket(previous, context)) {
+    write_move_notice(**bucket, {record.name, record.mod_revision}, context);
+  }
 }
 
 Result<S3Location::Record> S3Location::read_verified_record(const CallContext& context) {
@@ -102,12 +139,16 @@ Result<S3Location::Record> S3Location::read_verified_record(const CallContext& c
   Record record;
   if (const etcd::KeyValue* key = result.find_key(handle)) {
     record = TRY(etcd::decode_json(key->value, key->key, [&](const etcd::Json& json) {
-      return Record{json.at("name"), json.at("object_key"), key->mod_revision};
+      return Record{json.at("name"), json.at("object_key"), json.value("aliases", std::vector<std::string>()),
+                    key->mod_revision};
     }));
   }
   bool is_verified = record.mod_revision == 0;
   if (const MutexLock lock(mutex_); record.object_key == verified_object_key_) is_verified = true;
   if (!is_verified && !TRY(has_object(record.object_key, 0, record.name, context))) {
+    if (notified_sequence_.exchange(record.mod_revision) != record.mod_revision) {
+      write_move_notice(bucket_, {record.name, record.mod_revision}, context);
+    }
     return make_error(ErrorCode::kConflict,
                       "{} is an outdated copy, because the cluster has moved to {}: check s3.endpoint, s3.bucket and "
                       "s3.prefix",
@@ -128,19 +169,19 @@ Result<std::string> S3Location::create_object(const CallContext& context) {
   return object_key;
 }
 
-Status S3Location::replace_record(etcd::Sequence mod_revision, const std::string& object_key,
-                                  const CallContext& context) {
+Result<S3Location::Record> S3Location::replace_record(etcd::Sequence mod_revision, const Record& record,
+                                                      const CallContext& context) {
   TRY(etcd_.execute({{etcd::require_mod_revision(metadata::keys::kS3Location, mod_revision)},
-                     {etcd::Put{metadata::keys::kS3Location, encode_record(name_, object_key)}}},
+                     {etcd::Put{metadata::keys::kS3Location, record.encode()}}},
                     context));
   // The object of a concurrent writer serves as well, if this prefix has it.
-  return check_current(context);
+  return read_verified_record(context);
 }
 
-Status S3Location::revert_record(const Record& previous, const std::string& object_key, const CallContext& context) {
+Status S3Location::revert_record(const Record& previous, const Record& record, const CallContext& context) {
   const std::string key = metadata::keys::kS3Location;
-  const auto conditions = etcd::require_record(key, encode_record(name_, object_key));
-  etcd::Operation operation = etcd::Put{key, encode_record(previous.name, previous.object_key)};
+  const auto conditions = etcd::require_record(key, record.encode());
+  etcd::Operation operation = etcd::Put{key, previous.encode()};
   if (previous.mod_revision == 0) operation = etcd::Delete{key};
   TRY(etcd_.execute({{conditions.begin(), conditions.end()}, {operation}}, context));
   return {};
@@ -165,6 +206,33 @@ Status S3Location::check_newest_revisions(const CallContext& context) {
                     "{} is an outdated copy, because it lacks the object {} of the newest revision: stop every client, "
                     "and copy the prefix again. If that object is lost, run `sparsefs metadata claim-bucket`",
                     name_, missing_key);
+}
+
+// Through an alias, collection may delete chunks meanwhile. One that a later snapshot still references was not garbage.
+Status S3Location::check_all_revisions(const CallContext& context) {
+  const ContextFactory contexts(context);
+  std::set<format::ChunkKey> earlier_missing_keys;
+  for (int count = 0; count < kMaxSnapshotCount; ++count) {
+    auto snapshot = metadata::read_root_snapshot(etcd_, contexts.make_context());
+    if (has_error_code(snapshot, ErrorCode::kNotFound)) return {};
+    if (!snapshot) return std::unexpected(snapshot.error());
+    std::vector<format::Revision> revisions;
+    for (const metadata::CollectionRoot& root : snapshot->roots) {
+      if (root.kind != metadata::CollectionRoot::Kind::kBasePin) revisions.push_back(root.head.revision);
+    }
+    for (const metadata::ImageRoot& root : snapshot->image_roots) revisions.push_back(root.image.value());
+    const std::set<format::ChunkKey> missing_keys = TRY(find_missing_chunks(bucket_, revisions, contexts));
+    if (missing_keys.empty()) return {};
+    for (const format::ChunkKey& key : missing_keys) {
+      if (earlier_missing_keys.insert(key).second) continue;
+      return make_error(
+          ErrorCode::kConflict,
+          "{} is an incomplete copy, because it lacks the object {} of a retained revision: stop every "
+          "client, and copy the prefix again. If that object is lost, run `sparsefs metadata claim-bucket`",
+          name_, format_object_key(key));
+    }
+  }
+  return {};
 }
 
 Result<bool> S3Location::has_object(const std::string& key, uint64_t offset, std::string_view expected,

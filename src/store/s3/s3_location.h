@@ -34,24 +34,36 @@ class S3Location {
   struct Record {
     std::string name;
     std::string object_key;
+    // The earlier names of the same bucket and prefix, which have passed check_all_revisions().
+    std::vector<std::string> aliases;
     etcd::Sequence mod_revision = 0;  // 0 if no writer has recorded a location yet.
+
+    std::string encode() const;
   };
 
   Result<Record> read_verified_record(const CallContext& context) EXCLUDES(mutex_);
   Status finish_adoption(const CallContext& context) EXCLUDES(adoption_mutex_, mutex_);
   // Returns the key of the new object.
   Result<std::string> create_object(const CallContext& context);
-  Status replace_record(etcd::Sequence mod_revision, const std::string& object_key, const CallContext& context);
-  // Stores `previous` again if the record still has `object_key`.
-  Status revert_record(const Record& previous, const std::string& object_key, const CallContext& context);
+  // Returns the record that etcd has afterwards.
+  Result<Record> replace_record(etcd::Sequence mod_revision, const Record& record, const CallContext& context);
+  // Stores `previous` again if etcd still has `record`.
+  Status revert_record(const Record& previous, const Record& record, const CallContext& context);
+  // Cheap, and enough to find a copy that has ended before the last commit.
   Status check_newest_revisions(const CallContext& context);
+  // Lists the prefix and reads every tree, to find a copy that was interrupted.
+  Status check_all_revisions(const CallContext& context);
+  // Does nothing if that prefix is at another endpoint, for which this process has no credentials.
+  void notify_previous_prefix(const std::string& previous_name, const Record& record, const CallContext& context);
   // A reply without `expected` at `offset` may be a gateway's page, and is retried.
   Result<bool> has_object(const std::string& key, uint64_t offset, std::string_view expected,
                           const CallContext& context);
 
   S3Bucket& bucket_;
   etcd::KeyValueStore& etcd_;
-  const std::string name_;  // The bucket, prefix and endpoint.
+  const S3Options options_;
+  const std::string name_;                             // The bucket, prefix and endpoint.
+  std::atomic<etcd::Sequence> notified_sequence_ = 0;  // Of the last MoveNotice that was sent to this prefix.
   std::atomic<bool> is_adoption_pending_ = false;
   Mutex adoption_mutex_;  // Held across requests, so that concurrent puts read the roots once.
   Mutex mutex_;

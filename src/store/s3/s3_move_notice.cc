@@ -1,0 +1,35 @@
+#include "store/s3/s3_move_notice.h"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/etcd_gateway.h"
+#include "net/retry.h"
+
+namespace sparsefs::store {
+namespace {
+
+constexpr Duration kWriteTimeout = std::chrono::seconds(5);
+constexpr uint64_t kMaxNoticeSize = 16 * kKiB;
+
+}  // namespace
+
+void write_move_notice(S3Bucket& bucket, const MoveNotice& notice, const CallContext& context) {
+  const std::string text = etcd::Json{{"destination", notice.destination}, {"sequence", notice.sequence}}.dump();
+  const Buffer body = Buffer::copy_from(as_byte_span(text));
+  const CallContext attempt = context.with_timeout(kWriteTimeout);
+  const Status status = net::retry_while_unavailable(
+      attempt, [&] { return bucket.put_object(kMoveNoticeKey, body, /*only_if_absent=*/false, attempt); });
+  if (!status) spdlog::warn("cannot record the move in the former prefix: {}", status.error().message);
+}
+
+Result<std::optional<MoveNotice>> read_move_notice(S3Bucket& bucket, const CallContext& context) {
+  auto body = net::retry_while_unavailable(
+      context, [&] { return bucket.get_object(kMoveNoticeKey, {0, kMaxNoticeSize}, context); });
+  if (has_error_code(body, ErrorCode::kNotFound)) return std::nullopt;
+  const Buffer text = TRY(std::move(body));
+  return etcd::decode_json(as_string_view(text.span()), kMoveNoticeKey, [](const etcd::Json& json) {
+    return std::optional(MoveNotice{json.at("destination"), json.at("sequence")});
+  });
+}
+
+}  // namespace sparsefs::store
