@@ -1,18 +1,11 @@
-# The drain of a dead node stops its rebuild
+# The drain of a dead node stopped its rebuild
 
-A language model found this, on real processes. It is open.
+**Found by** a language model that tested release 0.5.0.
 
-## How it showed
+**Symptom.** In a nearly full store, twelve chunks stayed degraded after `nodes drain` of a dead node. Without the drain all were rebuilt.
 
-Four nodes with three copies were filled to 90% of what the hosts may use. One was killed and drained. Twelve chunks
-stayed degraded, with 16 MiB free on each node. Without the drain, all were rebuilt.
+**Cause.** Repair counted the node as lost, but not among those for which the reserve was kept, so the loss seemed to exceed the reserve.
 
-## Cause
+**Fix.** A lost node that is draining counts as both.
 
-`RepairCoordinator::take_snapshot` counts the dead, draining node as lost, but `count_replaceable_nodes` no longer
-counts it as active. So the loss seems to exceed the reserve, and `keeps_reserve` is set. `check_drain_space` takes an
-unreachable node to hold 0 bytes.
-
-## Test
-
-`test_dead_node_is_rebuilt_after_its_drain` in `tests/integration/faults/test_store_checks.py`, a strict `xfail`.
+**Test.** `test_dead_node_is_rebuilt_after_its_drain`.

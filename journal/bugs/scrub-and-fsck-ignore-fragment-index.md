@@ -1,19 +1,13 @@
-# The scrub and `fsck` ignore the fragment index
+# The scrub and `fsck` ignored the fragment index
 
-A language model found this, on real processes. It is open.
+**Found by** a language model that tested release 0.5.0.
 
-## How it showed
+**Symptom.** One bit flipped in the index entry of a chunk on each of three nodes in turn. The scrub and `fsck` succeeded, and after a restart of the cluster the synced file gave `EIO`.
 
-One bit flipped in the index entry of a chunk on each of three nodes in turn. After each flip, three scrubs, `status`
-and `fsck` succeeded. After `cluster down` and `up`, the synced file gave `EIO`. With the bit in the payload instead,
-each copy was repaired in turn and nothing was lost.
+**Cause.** Only the start of a node read its `index` file, and it frees the record of a damaged entry.
 
-## Cause
+**Fix.** The scrub and the `check` operation read each fragment's entry from the disk, and write a damaged one again from memory. If that fails, the fragment counts as damaged.
 
-The index is read only by `load_index`, at the start. The scrub and the `check` operation use the copy in memory. The
-loader drops a damaged entry, and `load_entries` then punches a hole over the record, although that is intact and
-contains its fragment ID.
+**Cost.** One more read of 4 KiB for each fragment that is scrubbed or checked.
 
-## Test
-
-`test_fragments_that_fsck_accepts_survive_a_restart` in `tests/integration/faults/test_store_checks.py`, a strict `xfail`.
+**Test.** `test_damaged_index_entries_are_repaired_before_a_restart` and `test_fragments_that_fsck_accepts_survive_a_restart`.

@@ -94,6 +94,8 @@ Status FragmentDisk::load_entries() {
   }
   LoadedSpace space = TRY(load_index(index_file_.file(), file_sizes, commit_pool_, index_));
   for (const uint32_t slot : space.rejected_slots) TRY(clear_index_slot(slot));
+  // From here on, the index is read one entry at a time.
+  ::posix_fadvise(index_file_.file().descriptor(), 0, 0, POSIX_FADV_RANDOM);
   // This sync also covers entries that a killed process wrote or cleared, before their space is reused.
   TRY(sync_file(index_file_, /*failure_count=*/0));
   TRY(punch_pool_.run_parallel(kDataFileCount, kDataFileCount, [&](size_t index) -> Status {
@@ -236,6 +238,39 @@ Status FragmentDisk::write_index_entry(const IndexedFragment& entry) const {
   return index_file_.file().write_at(
       uint64_t{location.slot} * kIndexEntrySize,
       encode_index_entry({entry.get_id(), location.offset, location.file_index, location.is_damaged}));
+}
+
+bool FragmentDisk::has_intact_index_entry(const store::FragmentId& id, const Location& location) const {
+  const DiskHealth::Operation operation = health_.begin_read();
+  const uint64_t offset = uint64_t{location.slot} * kIndexEntrySize;
+  // A cached page would hide the damage. The kernel keeps a dirty one, which is about to replace the disk's.
+  ::posix_fadvise(index_file_.file().descriptor(), round_down_to_page(offset), kPageSize, POSIX_FADV_DONTNEED);
+  std::array<uint8_t, kIndexEntrySize> bytes{};
+  if (!index_file_.file().read_at(offset, bytes)) return false;
+  const std::optional<IndexEntry> entry = decode_index_entry(bytes);
+  return entry && *entry == IndexEntry{id, location.offset, location.file_index, entry->is_damaged};
+}
+
+Status FragmentDisk::repair_index_entry(const store::FragmentId& id) {
+  const std::optional<Location> checked = index_.find(id);
+  if (!checked || has_intact_index_entry(id, *checked)) return {};
+  const DiskHealth::Operation operation = health_.begin_operation();
+  const uint64_t failure_count = index_file_.get_failure_count();
+  Status status;
+  {
+    MutexLock index_lock(index_mutex_);
+    std::optional<Location> location = index_.find(id);
+    // A read that raced with a removal or a replacement proves no damage.
+    if (!location || location->write_time != checked->write_time) return {};
+    spdlog::warn("entry {} of the fragment index is damaged, and is written again", location->slot);
+    location->is_damaged = location->is_damaged && has_durable_marks_;
+    status = write_index_entry({id, *location});
+  }
+  if (status) status = sync_file(index_file_, failure_count);
+  if (status) return {};
+  health_.record_error(status.error());
+  index_.mark_damaged(id, checked->write_time);
+  return make_error(ErrorCode::kCorrupt, "the fragment's index entry is damaged: {}", status.error().message);
 }
 
 void FragmentDisk::store_damage_mark(const store::FragmentId& id) {

@@ -48,6 +48,9 @@ class FragmentDisk {
   // Returns the verified `range` of the payload. On kCorrupt the fragment is marked damaged, but kept for the sake of
   // its other blocks.
   Result<store::FragmentRecord> read(const store::FragmentId& id, ByteRange range) EXCLUDES(mutex_);
+  // Reads the fragment's entry from the disk, where only a restart would need it, and rewrites a damaged one. If that
+  // fails, the fragment is marked damaged and the result is kCorrupt. An absent fragment is ignored.
+  Status repair_index_entry(const store::FragmentId& id) EXCLUDES(mutex_, index_mutex_);
   // Returns the bytes freed. Absent fragments are ignored. A sweep, and nothing else, passes its sequence.
   Result<uint64_t> remove(std::span<const store::FragmentId> ids, uint64_t sweep_sequence = 0) EXCLUDES(mutex_);
 
@@ -108,6 +111,7 @@ class FragmentDisk {
   void commit_batch() EXCLUDES(mutex_);
   void sync_records(std::span<PendingWrite> writes) EXCLUDES(mutex_);
   Status write_index_entry(const IndexedFragment& entry) const;
+  bool has_intact_index_entry(const store::FragmentId& id, const Location& location) const;
   void store_damage_mark(const store::FragmentId& id) EXCLUDES(mutex_, index_mutex_);
   void publish_write(PendingWrite write) EXCLUDES(mutex_);
   void finish_write(PendingWrite write) EXCLUDES(mutex_);

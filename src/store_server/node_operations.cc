@@ -119,6 +119,7 @@ Result<net::HttpBody> NodeOperations::check_fragment(const Buffer& body, uint64_
     fence_version_ = std::max(fence_version_, request.placement_version);
   }
   TRY(read_fragment(request.id, {0, request.id.get_payload_size()}, read_size));
+  TRY(disk_.repair_index_entry(request.id));
   TRY(disk_.check_files());
   return net::HttpBody();
 }

@@ -75,6 +75,7 @@ bool Scrubber::scrub_group(const std::stop_token& stop_token) {
     const uint32_t size = fragment.id.get_payload_size();
     if (!sleep_unless_stopped(rate_limiter_.reserve(size + kReadCostBytes, rate) - SteadyClock::now(), stop_token))
       return false;
+    std::ignore = disk_.repair_index_entry(fragment.id);  // A failure marks the fragment.
     if (disk_.read(fragment.id, {0, size})) scrubbed_bytes.Increment(size);
     return true;
   });

@@ -191,8 +191,11 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
   const Duration dead_node_timeout = options.compute_dead_node_timeout(max_fragment_count_);
   bool has_all_tokens = true;
   size_t failed_disk_count = 0;
+  size_t drained_lost_count = 0;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const Result<NodeStatus>& status = reports[index].status;
+    const bool is_lost = !status || status->is_disk_hung || !status->disk_error.empty();
+    drained_lost_count += is_lost && reports[index].member.state == ServerState::kDraining;
     // A failed disk needs no case here: its node lists every fragment as damaged, and may still serve some.
     if (!status || status->is_disk_hung) {
       const SteadyClock::duration absence = now - absence_starts_.try_emplace(nodes[index], now).first->second;
@@ -213,7 +216,7 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
     failed_disk_count += !status->disk_error.empty();
   }
   const size_t lost_count = failed_disk_count + request.dead_nodes.size() + request.absent_nodes.size();
-  request.keeps_reserve = lost_count > count_replaceable_nodes(*snapshot.map, scheme_) ||
+  request.keeps_reserve = lost_count > count_replaceable_nodes(*snapshot.map, scheme_, drained_lost_count) ||
                           (lost_count > 0 && TRY(is_reserve_postponed(etcd_, context)));
   request.idle_bytes_per_second = options.bytes_per_second;
   request.options.bytes_per_second = options.compute_rate_limit(

@@ -6,8 +6,8 @@
 
 namespace sparsefs::store {
 
-size_t count_replaceable_nodes(const PlacementMap& map, ErasureScheme scheme) {
-  const size_t node_count = map.count_active_nodes();
+size_t count_replaceable_nodes(const PlacementMap& map, ErasureScheme scheme, size_t drained_lost_count) {
+  const size_t node_count = map.count_active_nodes() + drained_lost_count;
   const size_t fragment_count = scheme.data_fragments + scheme.parity_fragments;
   return std::min<size_t>(scheme.parity_fragments, node_count - std::min(node_count, fragment_count));
 }

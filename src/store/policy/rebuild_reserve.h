@@ -14,7 +14,8 @@ struct NodeSpace {
 };
 
 // Returns how many of the active nodes the reserve can replace: m, or fewer if k+m nodes would not remain.
-size_t count_replaceable_nodes(const PlacementMap& map, ErasureScheme scheme);
+// `drained_lost_count` lost nodes are draining, and count as active because the reserve was kept for them.
+size_t count_replaceable_nodes(const PlacementMap& map, ErasureScheme scheme, size_t drained_lost_count = 0);
 
 // Whether the spread over racks survives the loss of a node in `rack` only if the others there take its data.
 bool must_rebuild_in_rack(const PlacementMap& map, const std::string& rack, ErasureScheme scheme);

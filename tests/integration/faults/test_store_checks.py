@@ -26,7 +26,6 @@ def flip_index_bit(cluster, name, min_chunk_length):
         os.pwrite(file.fileno(), bytes([index[offset + 48] ^ 1]), offset + 48)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/scrub-and-fsck-ignore-fragment-index.md")
 def test_fragments_that_fsck_accepts_survive_a_restart(start_cluster):
     cluster = start_cluster(mounts=1, meta=1, maintenance=0, backend="nodes")
     publish_file(cluster.mounts[0] / "file", MIB)
@@ -97,7 +96,6 @@ def test_damaged_fragment_is_replaced_in_a_store_that_the_hosts_have_filled(star
     assert run_fsck(cluster) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/drain-of-dead-node-stops-its-rebuild.md")
 def test_dead_node_is_rebuilt_after_its_drain(start_cluster):
     config = {"store_node.capacity": "64MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
     config |= {"maintenance.interval": "1s", "maintenance.dead_node_timeout": "1s"}
