@@ -32,6 +32,9 @@ constexpr Duration kRecoveryTimeout = std::chrono::minutes(30);
 constexpr Duration kVersionTimeout = std::chrono::minutes(1);
 constexpr Duration kAnnouncementInterval = std::chrono::minutes(1);
 constexpr int kMaxFailedStartCount = 8;
+// At its start, etcd preallocates a log file of 64 MB, and may need a second one.
+constexpr uint64_t kMinStartSpace = 128 * kMiB;
+constexpr Duration kFullDiskRetryDelay = std::chrono::seconds(2);
 
 Status validate_options(const MetadataServerOptions& options) {
   if (options.name.empty() || options.data_directory.empty() || options.client_address.empty() ||
@@ -76,7 +79,13 @@ class Supervisor {
         backoff = {};
         failed_start_count_ = 0;
       } else if (process_ && process_->get_exit_status()) {
-        ++failed_start_count_;
+        // Such an exit is no evidence against the data, and setting that aside frees no space.
+        if (is_disk_full()) {
+          spdlog::warn("meta_node.data_directory of {} has less than {} bytes free", options_.name, kMinStartSpace);
+          environment_.clock.sleep_for(kFullDiskRetryDelay, environment_.stop_token);
+        } else {
+          ++failed_start_count_;
+        }
       }
       process_.reset();
       if (environment_.stop_token.stop_requested()) return {};
@@ -91,6 +100,11 @@ class Supervisor {
   }
 
  private:
+  bool is_disk_full() const {
+    std::error_code error;  // The result is then the highest number.
+    return std::filesystem::space(options_.data_directory, error).available < kMinStartSpace;
+  }
+
   // Returns why etcd has stopped or has to.
   Status run_etcd() {
     const std::string version = TRY(check_etcd_version(etcd_program_, environment_.make_context(kVersionTimeout)));
