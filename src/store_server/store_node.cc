@@ -24,6 +24,8 @@ constexpr Duration kCompleteMapTimeout = 30s;
 // The recovery agent reports a change within a second, unless a stalled disk blocks it.
 constexpr Duration kPlacementPollInterval = 10s;
 constexpr Duration kStateRefreshInterval = 200ms;
+constexpr Duration kPromptReplyTimeout = 1s;
+constexpr Duration kOfferDelay = 5s;  // RecoveryAgent may spend two timeouts and a pause on one round.
 constexpr Duration kPingTimeout = 3s;
 constexpr Duration kCatchUpWaitTimeout = 250ms;
 constexpr Duration kDiskIdleTime = 1s;
@@ -141,6 +143,15 @@ Status wait_for_complete_map(etcd::KeyValueStore& etcd, const std::string& name,
   return {};
 }
 
+// The nodes that have data notice an emptied etcd only with their next poll. So a node that has waited for etcd, and
+// would be its first member, gives them time for their offers.
+Status wait_for_offers(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const Deadline prompt_reply_time = make_deadline(kPromptReplyTimeout);
+  if (TRY(etcd.get(metadata::keys::kStorePlacement, context)) || SteadyClock::now() < prompt_reply_time) return {};
+  sleep_unless_stopped(kOfferDelay, context.stop_token);
+  return {};
+}
+
 struct Registration {
   store::PlacementMap map;
   // False if the node's entry may be replaced by a recovery, or lose its mount point in an update by release 0.3.0.
@@ -156,6 +167,7 @@ Result<Registration> join_cluster(net::HttpClient& http, etcd::KeyValueStore& et
     return Registration{*std::move(saved_map)};
   }
   // A node with an empty disk would found a new cluster.
+  TRY(wait_for_offers(etcd, context));
   TRY(metadata::check_filesystem_not_lost(etcd, context));
   TRY(wait_for_complete_map(etcd, member.name, context));
   TRY(check_name_unused(http, etcd, member, context));

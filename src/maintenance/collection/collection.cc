@@ -11,6 +11,7 @@
 #include "metadata/records.h"
 #include "metadata/session/abandoned_keys.h"
 #include "metadata/session/etcd_session.h"
+#include "metadata/session/restore_grace.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -77,6 +78,7 @@ class Collection {
 
   Result<CollectionReport> mark_and_sweep() {
     for (int attempt = 1;; ++attempt) {
+      TRY(metadata::end_restore_grace(etcd_, contexts_.make_context()));
       metadata::RootSnapshot snapshot = TRY(read_snapshot());
       const Status protection = check_log(snapshot);
       if (has_error_code(protection, ErrorCode::kStale) && attempt < kMaxAttemptCount) continue;

@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/session/restore_grace.h"
 #include "metadata/space_request.h"
 
 namespace sparsefs::maintenance {
 namespace {
 
 constexpr double kMinAvoidedMarkSeconds = 1;
+constexpr Duration kRestoreGracePeriod = std::chrono::seconds(15);  // Three heartbeats.
 
 }  // namespace
 
@@ -55,6 +57,16 @@ Result<bool> Collector::serve_space_request() {
   return report.transform([](const CollectionReport&) { return true; });
 }
 
+Result<bool> Collector::is_in_restore_grace() {
+  const auto grace = TRY(metadata::find_restore_grace(services_.etcd, contexts_.make_context()));
+  if (!grace) return false;
+  const MutexLock lock(mutex_);
+  if (std::exchange(grace_sequence_offset_, grace->sequence_offset) != grace->sequence_offset) {
+    grace_end_ = services_.clock.now() + kRestoreGracePeriod;
+  }
+  return services_.clock.now() < grace_end_;
+}
+
 Result<bool> Collector::collect_if_due() {
   bool exceeds_garbage_limit = false;
   {
@@ -62,6 +74,7 @@ Result<bool> Collector::collect_if_due() {
     if (!pacer_.is_collection_due()) return false;
     exceeds_garbage_limit = pacer_.exceeds_garbage_limit();
   }
+  if (TRY(is_in_restore_grace())) return false;
   // The collection would probably release the backup anyway, and then mark a second time. It also repeats a failure.
   if (exceeds_garbage_limit && last_mark_seconds_ > kMinAvoidedMarkSeconds) {
     std::ignore = services_.backups.release_automatic_backup(services_.session);

@@ -37,6 +37,8 @@ class Collector {
   Result<bool> collect_if_due() EXCLUDES(mutex_);
 
  private:
+  // Whether the hosts may still be renewing the pins that a restore has deleted.
+  Result<bool> is_in_restore_grace() EXCLUDES(mutex_);
   Result<metadata::RetentionPolicy> read_retention();
   // If a pending backup made it keep the older garbage, another collection is due.
   Result<CollectionReport> run_collection(const metadata::RetentionPolicy& retention, double max_automatic_backup_ratio)
@@ -50,6 +52,8 @@ class Collector {
   std::atomic<double> last_mark_seconds_ = 0;
   Mutex mutex_;
   CollectionPacer pacer_ GUARDED_BY(mutex_);
+  etcd::Sequence grace_sequence_offset_ GUARDED_BY(mutex_) = 0;  // Of the restore that `grace_end_` follows.
+  Deadline grace_end_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::maintenance

@@ -6,6 +6,7 @@
 #include "metadata/backup/image_roots.h"
 #include "metadata/history/history.h"
 #include "metadata/keys.h"
+#include "metadata/session/restore_grace.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -32,6 +33,21 @@ Result<bool> is_commit_rolled_back(etcd::KeyValueStore& etcd, const BasePinState
   if (stored == nullptr || result.find_key(entry) != nullptr) return false;
   return stored->create_revision > state.head.sequence &&
          TRY(decode_commit(*stored)).entry.head.sequence < state.head.sequence;
+}
+
+// Keeps the chunks of a revision whose pin a restore has deleted, for its readers. The state stays invalid for commits,
+// since the host may also have been fenced, and the chunks collected, before the restore.
+Status retain_lost_revision(etcd::KeyValueStore& etcd, PinWriter& writer, BasePinState& state,
+                            const CallContext& context) {
+  if (state.is_lost || state.history_key.empty() || state.pending_commit || !state.head.revision.root) return {};
+  const std::optional<RestoreGrace> grace = TRY(find_restore_grace(etcd, context));
+  if (!grace || state.create_revision == 0 || state.create_revision > grace->sequence_offset) return {};
+  if (const auto pin =
+          TRY(writer.create_pin({BasePinRecord{state.inode_id, state.head}, {grace->condition}}, context))) {
+    state.handle = pin->handle;
+    state.create_revision = 0;
+  }
+  return {};
 }
 
 }  // namespace
@@ -197,6 +213,7 @@ Status BasePinTable::renew_locked_pin(BasePin& pin, const CallContext& context) 
   if (!renewed && renewed.error().code != ErrorCode::kNotFound) return std::unexpected(renewed.error());
   // Compaction keeps the sequence, but gives up the chunks of the revision that it replaces.
   if (!renewed || renewed->head.revision != state.head.revision) {
+    TRY(retain_lost_revision(etcd_, writer_, state, context));
     state.is_lost = true;
     pin.set_state(state);
     return make_error(ErrorCode::kFenced, "this host was fenced, and commit {} of inode {} is no longer retained",
