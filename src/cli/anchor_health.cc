@@ -32,9 +32,14 @@ void check_anchor(const config::Config& config, const Connection& connection, co
                                   {make_deadline(kCheckTimeout), Priority::kDemandRead, stop_token});
   if (has_error_code(health, ErrorCode::kNotFound)) return;
   if (!health) {
-    report.problems.push_back(std::format(
-        "Commits are blocked, because {}. If those disks are lost, run `sparsefs metadata recover --new-anchor`.",
-        health.error().message));
+    // Only the replies of all nodes prove a loss. A node that is silent may be busy.
+    report.problems.push_back(
+        has_error_code(health, ErrorCode::kCorrupt)
+            ? std::format(
+                  "Commits are blocked, because {}. If this lasts, run `sparsefs metadata recover --new-anchor`.",
+                  health.error().message)
+            : std::format("Commits may be blocked, because {}. Check those nodes and their load.",
+                          health.error().message));
     return;
   }
   const size_t tolerated_count = store::count_tolerated_failures(health->member_names.size());

@@ -8,6 +8,7 @@ namespace sparsefs::cli {
 namespace {
 
 constexpr Duration kAnchorTimeout = std::chrono::seconds(5);
+constexpr Duration kProbeTimeout = std::chrono::seconds(10);
 
 Status describe_comparison(etcd::KeyValueStore& etcd, const CallContext& context, HealthReport& report) {
   const std::optional<maintenance::LogComparison> comparison = TRY(maintenance::read_log_comparison(etcd, context));
@@ -38,15 +39,25 @@ Status check_metadata_log(const Connection& connection, const CallContext& conte
   const bool has_checkpoint = state && state->checkpoint;
   report.details["log"] = {{"has_checkpoint", has_checkpoint}, {"comparison_age_seconds", nullptr}};
   if (!state && state.error().code != ErrorCode::kNotFound) {
-    report.problems.push_back("Commits and renames wait, because the metadata log is unreachable: " +
-                              state.error().message);
+    report.problems.push_back("Updates wait, because the metadata log is unreachable: " + state.error().message);
     return {};
   }
   if (state && !state->generation_id.empty() &&
       state->generation_id != TRY(etcd::read_restore_generation(*connection.etcd, context)).random_id) {
     report.problems.emplace_back(
-        "Commits and renames fail, because the metadata log in the chunk store belongs to another etcd cluster.");
+        "Updates fail, because the metadata log in the chunk store belongs to another etcd cluster.");
     return {};
+  }
+  // Another problem may well be the cause, and would delay the report by the whole timeout.
+  if (state && report.problems.empty()) {
+    const Status probe =
+        maintenance::probe_log_services(*connection.http, *connection.etcd, context.with_timeout(kProbeTimeout));
+    if (!probe) {
+      report.problems.push_back(
+          std::format("Updates are slow or fail, because no log service works: {}. The logs of the metadata nodes, or "
+                      "of maintenance beside an external etcd, have the cause.",
+                      probe.error().message));
+    }
   }
   if (!has_checkpoint) {
     report.summary.emplace_back(

@@ -23,8 +23,9 @@ namespace {
 constexpr Duration kMaxAttemptTimeout{8000};
 // A database that is full of old revisions recovers within seconds.
 constexpr Duration kSpaceRecoveryTimeout = std::chrono::seconds(30);
-// A client with this many records since its last confirmation waits for the log before its next durable update.
-constexpr uint64_t kMaxUnconfirmedRecordCount = 16384;
+// Bounds the steps of long tasks, such as a collection or a clone, which need no confirmation of their own. A client
+// with records of this size since its last confirmation waits for the log before its next such update.
+constexpr uint64_t kMaxUnconfirmedSize = 4 * kMiB;
 
 // Also removes the checksums from the values of `result`.
 Result<TransactionResult> verify_checksums(TransactionResult result, const std::string& endpoint) {
@@ -81,6 +82,7 @@ struct Attempts {
   Duration timeout;
   size_t count = 0;
   size_t timeout_count = 0;
+  size_t refusal_count = 0;        // Of the attempts that etcd did not run because of kFullDatabaseKey.
   std::map<size_t, Error> errors;  // The last one of each member.
   std::optional<Error> space_error;
   Deadline space_deadline;
@@ -115,7 +117,7 @@ struct EtcdClient::State {
     const size_t member_count = transport->get_endpoints().size();
     for (size_t remaining_count = member_count;;) {
       const MemberSelector::Attempt attempt = transport->get_selector().start_attempt();
-      auto result = send_to_member(*transport, attempt, transaction, attempts.timeout, context);
+      auto result = send_to_member(*transport, attempt, transaction, attempts, context);
       ++attempts.count;
       if (result) {
         result->was_resent = attempts.count > 1;
@@ -136,13 +138,14 @@ struct EtcdClient::State {
   }
 
   Result<TransactionResult> send_to_member(MemberTransport& transport, const MemberSelector::Attempt& attempt,
-                                           const Transaction& transaction, Duration timeout,
+                                           const Transaction& transaction, Attempts& attempts,
                                            const CallContext& context) {
     const std::string& endpoint = transport.get_endpoints()[attempt.index];
     for (;;) {
       TRY(check_availability());
       const KnownGeneration known = get_generation();
       TRY(check_read_sequences(transaction, known.generation));
+      if (transaction.confirmed_branch) TRY(report_undone_removal(known.generation));
       const TransactionCodec codec(known);
       const Sequence seen_revision = last_revision;
       std::optional<LoggedTransaction> logged;
@@ -150,12 +153,13 @@ struct EtcdClient::State {
         logged.emplace(transaction, std::max(last_revision.load(), known.generation.sequence_offset));
       }
       const Transaction& request = logged ? logged->get_transaction() : transaction;
-      const net::HttpResponse response = TRY(
-          transport.send_transaction(attempt, codec.encode_request(request, attempt.proposes_reads), timeout, context));
+      const net::HttpResponse response = TRY(transport.send_transaction(
+          attempt, codec.encode_request(request, attempt.proposes_reads), attempts.timeout, context));
       TransactionCodec::Reply reply = TRY(codec.decode_reply(TRY(decode_grpc_response(endpoint, response))));
       transport.get_selector().report_reply(attempt, reply.term);
       if (last_term.exchange(reply.term) != reply.term) ++disruption_count;
       if (!reply.changed_generation && reply.has_failed_outer_condition && !is_read_only(request)) {
+        ++attempts.refusal_count;
         return make_error(ErrorCode::kNoSpace, "etcd at {}: the database has reached meta_node.quota", endpoint);
       }
       if (!reply.changed_generation) {
@@ -185,7 +189,18 @@ struct EtcdClient::State {
     }
   }
 
+  // Fails once, before the next update can build on a removal that a restore may have undone.
+  Status report_undone_removal(const RestoreGeneration& generation) {
+    const MutexLock lock(mutex);
+    if (unconfirmed_removal == 0 || unconfirmed_removal > generation.sequence_offset) return {};
+    return make_error(ErrorCode::kIo,
+                      "a metadata restore may have undone the removals up to sequence {}, for which the chunk store "
+                      "was too full",
+                      std::exchange(unconfirmed_removal, 0));
+  }
+
   void keep_reads(const RestoreGeneration& generation, LoggedTransaction::Reads reads) {
+    unconfirmed_size += reads.body_size;
     const MutexLock lock(mutex);
     if (!reads.records.empty()) chain.extend({generation.random_id, std::move(reads.records)});
     if (reads.service_addresses) service_addresses = std::move(reads.service_addresses);
@@ -230,7 +245,8 @@ struct EtcdClient::State {
   RecordChain chain GUARDED_BY(mutex);  // Since the last confirmation.
   std::optional<std::vector<std::string>> service_addresses GUARDED_BY(mutex);
   LogConfirmer confirmer;
-  std::atomic<uint64_t> unconfirmed_record_count = 0;
+  std::atomic<uint64_t> unconfirmed_size = 0;
+  Sequence unconfirmed_removal GUARDED_BY(mutex) = 0;  // The last one that has succeeded without its confirmation.
 };
 
 EtcdClient::EtcdClient(net::HttpClient& http, EtcdOptions options)
@@ -240,16 +256,19 @@ EtcdClient::~EtcdClient() = default;
 
 Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, const CallContext& context) {
   if (!state_->confirmer) return send_transaction(transaction, context);
-  if (state_->unconfirmed_record_count >= kMaxUnconfirmedRecordCount &&
+  if (!transaction.confirmed_branch && state_->unconfirmed_size >= kMaxUnconfirmedSize &&
       !list_durable_writes(transaction.on_success).empty()) {
     TRY(limit_log_backlog(context));
   }
   TransactionResult result = TRY(send_transaction(transaction, context));
-  if (result.record_id.empty()) return result;
-  ++state_->unconfirmed_record_count;
-  if (is_confirmed_branch(transaction, result.succeeded)) {
-    TRY(confirm_record(result, context).transform_error(make_unconfirmed_error));
+  if (result.record_id.empty() || !is_confirmed_branch(transaction, result.succeeded)) return result;
+  const Status confirmation = confirm_record(result, context);
+  if (transaction.is_removal && has_error_code(confirmation, ErrorCode::kNoSpace)) {
+    const MutexLock lock(state_->mutex);
+    state_->unconfirmed_removal = std::max(state_->unconfirmed_removal, result.revision);
+    return result;
   }
+  TRY(confirmation.transform_error(make_unconfirmed_error));
   return result;
 }
 
@@ -257,16 +276,18 @@ Status EtcdClient::confirm_record(const TransactionResult& result, const CallCon
   static auto& latency = get_latency_histogram("log_confirmation_seconds", "Time of a wait for the metadata log");
   const ScopedTimer timer(latency);
   TRY(state_->confirmer(state_->make_awaited_record({result.revision, result.record_id}), context));
-  state_->unconfirmed_record_count = 0;
+  state_->unconfirmed_size = 0;
+  const MutexLock lock(state_->mutex);
+  if (result.revision > state_->unconfirmed_removal) state_->unconfirmed_removal = 0;
   return {};
 }
 
-// Only removals can free a full store, so they continue, up to etcd's quota.
+// A collection must be able to free a full store, so its updates continue, up to etcd's quota.
 Status EtcdClient::limit_log_backlog(const CallContext& context) {
   const TransactionResult result = TRY(send_transaction({.confirmed_branch = Branch::kBoth}, context));
   const Status status = confirm_record(result, context);
   if (!has_error_code(status, ErrorCode::kNoSpace)) return status.transform_error(make_unconfirmed_error);
-  state_->unconfirmed_record_count = 0;
+  state_->unconfirmed_size = 0;
   return {};
 }
 
@@ -293,7 +314,8 @@ Result<TransactionResult> EtcdClient::send_transaction(const Transaction& transa
     if (attempts.space_error) result = std::unexpected(*attempts.space_error);
   }
   // etcd gives one error for an update that it refused at its quota, and for one that it applied past the quota.
-  const bool may_have_run = has_error_code(result, ErrorCode::kNoSpace) || has_error_code(result, ErrorCode::kCorrupt);
+  const bool may_have_run = (has_error_code(result, ErrorCode::kNoSpace) && attempts.refusal_count < attempts.count) ||
+                            has_error_code(result, ErrorCode::kCorrupt);
   if (may_have_run && !is_read_only(transaction)) {
     return make_error(ErrorCode::kUnavailable, "the outcome of an update is unknown: {}", result.error().message);
   }

@@ -112,16 +112,17 @@ void add_log_record(const std::string& id, const LogRecordBody& body, std::vecto
 
 LoggedTransaction::LoggedTransaction(const Transaction& original, Sequence known_sequence) : original_(original) {
   for (const bool is_success : {true, false}) {
+    const bool is_confirmed = is_confirmed_branch(original, is_success);
     const LogRecordBody body{list_durable_writes(is_success ? original.on_success : original.on_failure),
-                             is_confirmed_branch(original, is_success)};
-    if (body.writes.empty() && !body.is_awaited) continue;
+                             is_confirmed && !original.is_removal};
+    if (body.writes.empty() && !is_confirmed) continue;
     if (!logged_) logged_ = original;
     std::string& id = is_success ? success_id_ : failure_id_;
     id = generate_log_record_id(known_sequence);
     std::vector<Operation>& branch = is_success ? logged_->on_success : logged_->on_failure;
     if (branch.size() + kReadCount <= kMaxOperationCount) {
       branch.emplace_back(Get{kLogCounterKey});
-      if (body.is_awaited) branch.emplace_back(make_log_service_get());
+      if (is_confirmed) branch.emplace_back(make_log_service_get());
     }
     add_log_record(id, body, branch);
   }
@@ -136,6 +137,7 @@ LoggedTransaction::Reads LoggedTransaction::extract_record(TransactionResult& re
     const size_t read_count =
         result.results.size() == branch.size() ? branch.size() - operation_count - kLogOperationCount : 0;
     const std::string& body = std::get<Put>(branch[branch.size() - kLogOperationCount]).value;
+    reads.body_size = body.size();
     if (read_count > 0 && !result.results[operation_count].empty() && body.size() <= RecordChain::kMaxBodySize) {
       const KeyValue& counter = result.results[operation_count].front();
       reads.records = {{{counter.mod_revision, counter.value}}, {{result.revision, result.record_id}, body}};

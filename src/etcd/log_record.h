@@ -63,7 +63,7 @@ struct AwaitedRecord {
 // The value of a record's key.
 struct LogRecordBody {
   std::vector<Operation> writes;  // Puts and deletions of durable keys, in order.
-  bool is_awaited = false;        // Its client waits for the confirmation.
+  bool is_awaited = false;        // Its client reports no success without the confirmation.
   bool starts_checkpoint = false;
 };
 
@@ -96,6 +96,7 @@ class LoggedTransaction {
   struct Reads {
     std::vector<LogRecord> records;  // The record before its own and its own, or nothing.
     std::optional<std::vector<std::string>> service_addresses;
+    size_t body_size = 0;  // Of its own record, if any.
   };
 
   LoggedTransaction(const Transaction& original, Sequence known_sequence);

@@ -68,6 +68,11 @@ struct Transaction {
   // If this branch runs, the call returns only once the metadata log has its record, and with it every earlier update.
   // Otherwise it fails with kUnavailable. The branch gets a record even if it only reads.
   std::optional<Branch> confirmed_branch;
+  // For the removal of a name, which must be able to free a full chunk store. A collection may delete its chunks before
+  // the log has the record, and the call succeeds without the confirmation if the store stays too full for that.
+  bool is_removal = false;
+  // Runs although a supervised etcd is at its quota. For the updates that let it delete the records of the log.
+  bool ignores_quota = false;
 
   ResultHandle add_get(const Get& get, Branch branch = Branch::kSuccess);
 };

@@ -59,7 +59,9 @@ std::string TransactionCodec::encode_request(const Transaction& transaction, boo
           ? require_absent(kRestoreGenerationKey)
           : Compare{.key = kRestoreGenerationKey, .target = Compare::Target::kValue, .value = known_.value};
   // A comparison must hold for every key of its range. A second one would lower kMaxOperationCount.
-  if (!is_read_only(transaction)) is_same_generation.range_end = std::string(kFullDatabaseKey) + '\0';
+  if (!is_read_only(transaction) && !transaction.ignores_quota) {
+    is_same_generation.range_end = std::string(kFullDatabaseKey) + '\0';
+  }
   request.add_bytes(kCompare, encode_compare(is_same_generation));
   request.add_bytes(kFailure, encode_operation(Get{kRestoreGenerationKey}));
   return request.take_message();

@@ -46,7 +46,8 @@ Status add_image_root(const etcd::KeyValue& key, RootSnapshot& snapshot) {
   return {};
 }
 
-Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& context) {
+Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& context,
+                                const SnapshotCallback& on_start) {
   const ContextFactory contexts(context);
   TRY(read_format_version(etcd, contexts.make_context()));
   etcd::Transaction start{.on_success = {etcd::Put{keys::kCollection}}};
@@ -58,6 +59,7 @@ Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& co
     snapshot.min_upload_id = key->create_revision;
   }
   snapshot.record_id = result.record_id;
+  if (on_start) on_start(snapshot);
   // Only groups and names the roots, so it need not be of the same sequence.
   const std::map<InodeId, InodeId> segment_owners = TRY(read_segment_owners(etcd, contexts.make_context()));
   std::vector<std::pair<InodeId, CollectionRoot>> history_entries;  // With the ID of their segment.
@@ -93,9 +95,10 @@ Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& co
 
 }  // namespace
 
-Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallContext& context) {
-  return etcd::retry_with_compaction_hold(etcd, context,
-                                          [&](const CallContext& attempt) { return scan_roots(etcd, attempt); });
+Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallContext& context,
+                                        const SnapshotCallback& on_start) {
+  return etcd::retry_with_compaction_hold(
+      etcd, context, [&](const CallContext& attempt) { return scan_roots(etcd, attempt, on_start); });
 }
 
 }  // namespace sparsefs::metadata

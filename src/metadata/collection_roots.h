@@ -36,8 +36,12 @@ struct RootSnapshot {
   KeyDigest digest;       // Of all durable keys, from the same replies as the roots.
 };
 
+using SnapshotCallback = std::function<void(const RootSnapshot&)>;
+
 // Reads all roots at the sequence of a write that it makes. Fails rather than return a partial snapshot; that includes
 // an etcd cluster that holds no filesystem (kNotFound). Each request has the whole timeout of `context`.
-Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallContext& context);
+// `on_start` runs before the scan, when only `sequence` and `record_id` are known.
+Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallContext& context,
+                                        const SnapshotCallback& on_start = {});
 
 }  // namespace sparsefs::metadata

@@ -36,8 +36,12 @@ Result<store::AnchorValue> MemoryAnchor::read_surviving_value(const CallContext&
   return get_value();
 }
 
-Result<store::AnchorVersion> MemoryAnchor::force_create(std::string_view content, const CallContext& /*context*/) {
+Result<store::AnchorVersion> MemoryAnchor::force_create(const store::AnchorVersion& survivor, std::string_view content,
+                                                        const CallContext& /*context*/) {
   MutexLock lock(mutex_);
+  if (get_value().value_or(store::AnchorValue()).version != survivor) {
+    return make_error(ErrorCode::kConflict, "the anchor is no longer at version {}", survivor.number);
+  }
   if (fault_ == Fault::kLostMajority) fault_ = Fault::kNone;
   TRY(check_available());
   return store_content(content);

@@ -25,8 +25,8 @@ class MemoryAnchor final : public store::Anchor {
   Result<store::AnchorVersion> compare_and_swap(const store::AnchorVersion& expected, std::string_view content,
                                                 const CallContext& context) override EXCLUDES(mutex_);
   Result<store::AnchorValue> read_surviving_value(const CallContext& context) override EXCLUDES(mutex_);
-  Result<store::AnchorVersion> force_create(std::string_view content, const CallContext& context) override
-      EXCLUDES(mutex_);
+  Result<store::AnchorVersion> force_create(const store::AnchorVersion& survivor, std::string_view content,
+                                            const CallContext& context) override EXCLUDES(mutex_);
   Result<store::AnchorHealth> check_health(const CallContext& context) override EXCLUDES(mutex_);
 
  private:

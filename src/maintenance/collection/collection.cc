@@ -115,7 +115,10 @@ class Collection {
   // A host resolves a pin with its next heartbeat. Until then the pin needs an old revision, which a nearly full etcd
   // drops at once, so in a busy cluster every snapshot would keep all garbage.
   Result<metadata::RootSnapshot> read_snapshot_with_all_pins() {
-    const auto read_roots = [&] { return metadata::read_root_snapshot(etcd_, contexts_.make_context()); };
+    const auto read_roots = [&] {
+      return metadata::read_root_snapshot(etcd_, contexts_.make_context(),
+                                          std::bind_front(&Collection::confirm_snapshot, this));
+    };
     if (auto snapshot = read_roots(); !snapshot || !snapshot->has_unresolved_pin) return snapshot;
     const etcd::CompactionHold hold(etcd_);
     sleep_unless_stopped(std::min(metadata::HostInfo().heartbeat_interval * 3 / 2, contexts_.get_timeout()),
@@ -140,6 +143,17 @@ class Collection {
     }
   }
 
+  // The scan may take so long that a checkpoint replaces the snapshot's record, and the log up to it.
+  void confirm_snapshot(const metadata::RootSnapshot& snapshot) {
+    if (options_.log == nullptr || snapshot.record_id.empty()) return;
+    log_confirmation_ = {
+        options_.log->confirm_record({{snapshot.sequence, snapshot.record_id}}, contexts_.make_context())};
+    if (!log_confirmation_.status) return;
+    const auto read_state = [&](LogWriter* writer) { return writer->reload_state(contexts_.make_context()); };
+    log_confirmation_.state =
+        options_.log->open_writer(contexts_.make_context()).and_then(read_state).value_or(LogState());
+  }
+
   Status check_log(metadata::RootSnapshot& snapshot) {
     if (options_.log == nullptr) {
       if (snapshot.record_id.empty()) return {};
@@ -147,9 +161,7 @@ class Collection {
     }
     if (snapshot.record_id.empty()) return options_.log->check_no_log(contexts_.make_context());
     LogWriter& writer = *TRY(options_.log->open_writer(contexts_.make_context()));
-    const Status confirmation =
-        options_.log->confirm_record({{snapshot.sequence, snapshot.record_id}}, contexts_.make_context());
-    return protect_log(writer, confirmation, snapshot, contexts_);
+    return protect_log(writer, log_confirmation_, snapshot, contexts_);
   }
 
   // Adds the revisions of the images to `snapshot.roots`.
@@ -246,6 +258,7 @@ class Collection {
   store::StoreBackend& store_;
   const CollectionOptions& options_;
   const ContextFactory& contexts_;
+  SnapshotConfirmation log_confirmation_;  // Of the last snapshot.
   bool has_tried_release_ = false;
   bool skips_preserved_backups_ = false;
 };

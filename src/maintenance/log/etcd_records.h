@@ -34,9 +34,23 @@ class PendingRecordReader {
  private:
   static constexpr etcd::Sequence kMinLookback = 256;
 
+  // For more records than one reply holds: lists them once, so that each page is then read by its keys.
+  Result<PendingRecords> start_backlog(const LogState& state, const CallContext& context);
+  // Returns nothing, and drops the list, unless that continues `state`.
+  Result<std::optional<PendingRecords>> read_backlog(const LogState& state, const CallContext& context);
+
   etcd::KeyValueStore& etcd_;
   etcd::Sequence lookback_ = kMinLookback;  // How far before the last record the IDs of new records have started.
+  std::vector<etcd::LogPosition> backlog_;  // Oldest first.
+  uint64_t backlog_end_count_ = 0;          // LogState::record_count as of its last record.
 };
+
+// For metadata::keys::kLogConfirmedSequence, or null.
+etcd::Sequence decode_confirmed_sequence(const etcd::KeyValue* key);
+// Returns true if etcd alone proves that the log has `record`, even inside a checkpoint. That needs a writer to have
+// called delete_records() since, and etcd to have kept the record's revision.
+Result<bool> is_record_confirmed(etcd::KeyValueStore& etcd, const etcd::LogPosition& record,
+                                 const CallContext& context);
 
 // Writes a record that starts a checkpoint. Returns the state of a log that begins with it.
 Result<LogState> write_checkpoint_record(etcd::KeyValueStore& etcd, const CallContext& context);

@@ -4,8 +4,6 @@
 
 #include <ranges>
 
-#include "base/metrics.h"
-#include "etcd/compaction_hold.h"
 #include "maintenance/backup/metadata_image.h"
 #include "maintenance/collection/mark.h"
 #include "maintenance/log/log_replay.h"
@@ -34,9 +32,12 @@ size_t count_merged_segments(const std::vector<LogSegment>& segments, uint64_t t
 
 Result<LogCheckpoint> store_checkpoint(store::ChunkStore& store, etcd::Sequence sequence,
                                        const std::function<Status(const metadata::BackupKeyVisitor&)>& visit_keys,
-                                       const ContextFactory& contexts) {
+                                       const ContextFactory& contexts, LogTurn* turn) {
   ImageWriter image(store, sequence, contexts);
-  TRY(visit_keys([&](const etcd::Put& key) { return image.add_key(key); }));
+  TRY(visit_keys([&](const etcd::Put& key) {
+    if (turn != nullptr) turn->renew_if_due();
+    return image.add_key(key);
+  }));
   return LogCheckpoint{sequence, TRY(image.finish_image())};
 }
 
@@ -45,21 +46,13 @@ Result<LogState> start_checkpoint(LogWriter& writer, const CallContext& context)
   return writer.get_last_state()->state;
 }
 
-// etcd may have compacted the sequence at which the log began.
-Result<LogCheckpoint> store_first_checkpoint(LogWriter& writer, const LogState& state, const ContextFactory& contexts) {
-  const LogServices& services = writer.get_services();
-  Result<LogCheckpoint> checkpoint = store_etcd_checkpoint(services, state.upload_id, contexts);
-  if (!has_error_code(checkpoint, ErrorCode::kConflict)) return checkpoint;
-  const etcd::CompactionHold hold(services.etcd);
-  return store_etcd_checkpoint(services, TRY(start_checkpoint(writer, contexts.make_context())).upload_id, contexts);
-}
-
-Result<LogCheckpoint> store_next_checkpoint(LogWriter& writer, const LogState& state, const ContextFactory& contexts) {
+Result<LogCheckpoint> store_next_checkpoint(LogWriter& writer, const LogState& state, const ContextFactory& contexts,
+                                            LogTurn* turn) {
   store::ChunkStore& store = writer.get_services().store;
   const auto visit_keys = [&](const auto& visitor) {
     return replay_log(store, state, state.upload_id, visitor, contexts);
   };
-  Result<LogCheckpoint> checkpoint = store_checkpoint(store, state.upload_id, visit_keys, contexts);
+  Result<LogCheckpoint> checkpoint = store_checkpoint(store, state.upload_id, visit_keys, contexts, turn);
   if (!checkpoint && is_loss(checkpoint.error())) {
     TRY(discard_unreadable_log(writer, state, checkpoint.error(), contexts.make_context()));
   }
@@ -95,53 +88,55 @@ Status compact_log_tail(LogWriter& writer, const LogCompactionOptions& options, 
 }
 
 bool is_checkpoint_due(const LogState& state, const LogCompactionOptions& options) {
-  if (!state.checkpoint || state.has_pending_checkpoint()) return true;
+  if (!state.checkpoint) return false;  // The next append stores one.
+  if (state.has_pending_checkpoint()) return true;
   uint64_t log_size = 0;
   for (const LogSegment& segment : state.segments) log_size += segment.chunk.length;
   return log_size >= std::clamp(state.checkpoint->image.size, options.min_log_size, options.max_log_size);
 }
 
-Status write_checkpoint(LogWriter& writer, const LogCompactionOptions& options, const ContextFactory& contexts) {
+Status write_checkpoint(LogWriter& writer, const LogCompactionOptions& options, const ContextFactory& contexts,
+                        LogTurn* turn) {
   TRY(writer.append_records(contexts.make_context()));
   LogState state = writer.get_last_state()->state;
   if (!state.has_pending_checkpoint()) state = TRY(start_checkpoint(writer, contexts.make_context()));
   if (!state.has_pending_checkpoint()) return {};
   const Deadline installation_time = make_deadline(options.min_record_age);
-  const LogCheckpoint checkpoint = TRY(state.checkpoint ? store_next_checkpoint(writer, state, contexts)
-                                                        : store_first_checkpoint(writer, state, contexts));
-  // The scan of a first checkpoint is valid only if etcd has not left the log's history since.
-  if (!state.checkpoint) TRY(writer.append_records(contexts.make_context()));
-  if (state.checkpoint) sleep_unless_stopped(installation_time - SteadyClock::now(), contexts.get_stop_token());
+  const LogCheckpoint checkpoint = TRY(store_next_checkpoint(writer, state, contexts, turn));
+  sleep_unless_stopped(installation_time - SteadyClock::now(), contexts.get_stop_token());
   const auto install = [&](LogState& current) {
     // A restore that has sealed the log is reading it.
     if (current.upload_id != checkpoint.sequence || current.generation_id != state.generation_id) return false;
     current.checkpoint = checkpoint;
-    if (state.checkpoint) {
-      std::erase_if(current.segments,
-                    [&](const LogSegment& segment) { return segment.last_sequence <= checkpoint.sequence; });
-    }
+    std::erase_if(current.segments,
+                  [&](const LogSegment& segment) { return segment.last_sequence <= checkpoint.sequence; });
     return true;
   };
   TRY(writer.update_state(install, contexts.make_context()));
-  get_counter("log_checkpoints", "Checkpoints of the metadata log that this process stored").Increment();
+  get_checkpoint_counter().Increment();
   return {};
 }
 
 Status ensure_checkpoint(LogWriter& writer, const ContextFactory& contexts) {
-  TRY(writer.append_records(contexts.make_context()));
-  while (!TRY(writer.reload_state(contexts.make_context())).checkpoint) TRY(write_checkpoint(writer, {}, contexts));
+  const CallContext context = contexts.make_context();
+  Status status = writer.append_records(context);
+  // A large checkpoint outlasts the append that stores it.
+  if (const auto last = writer.get_last_state(); !status && context.is_expired() && last && last->state.checkpoint) {
+    status = writer.append_records(contexts.make_context());
+  }
+  TRY(status);
   return writer.delete_appended_records(0, contexts.make_context());
 }
 
 Result<LogCheckpoint> store_etcd_checkpoint(const LogServices& services, etcd::Sequence sequence,
-                                            const ContextFactory& contexts) {
+                                            const ContextFactory& contexts, LogTurn* turn) {
   const auto visit_keys = [&](const metadata::BackupKeyVisitor& visitor) {
     const auto visit_key = [&](const etcd::KeyValue& key) -> Status {
       return etcd::is_durable_key(key.key) ? visitor({key.key, TRY(metadata::get_portable_value(key))}) : Status();
     };
     return metadata::scan_durable_prefixes(services.etcd, sequence, visit_key, contexts.make_context());
   };
-  return store_checkpoint(services.store, sequence, visit_keys, contexts);
+  return store_checkpoint(services.store, sequence, visit_keys, contexts, turn);
 }
 
 Status discard_unreadable_log(LogWriter& writer, const LogState& state, const Error& loss, const CallContext& context) {

@@ -19,19 +19,20 @@ struct LogCompactionOptions {
 Status compact_log_tail(LogWriter& writer, const LogCompactionOptions& options, const CallContext& context);
 
 bool is_checkpoint_due(const LogState& state, const LogCompactionOptions& options);
-// Starts a checkpoint unless one is pending, and stores it. It may leave that to a concurrent call. The first one is
-// read from etcd, and each later one from the log, so that damage in etcd does not enter it.
-Status write_checkpoint(LogWriter& writer, const LogCompactionOptions& options, const ContextFactory& contexts);
+// Starts a checkpoint unless one is pending, and stores it. It may leave that to a concurrent call. It is computed from
+// the log, so that damage in etcd does not enter it. Renews `turn` meanwhile.
+Status write_checkpoint(LogWriter& writer, const LogCompactionOptions& options, const ContextFactory& contexts,
+                        LogTurn* turn = nullptr);
 
 // Returns once the log has every update of etcd, and a checkpoint.
 Status ensure_checkpoint(LogWriter& writer, const ContextFactory& contexts);
 
 // Stores the durable keys of etcd as of `sequence`.
 Result<LogCheckpoint> store_etcd_checkpoint(const LogServices& services, etcd::Sequence sequence,
-                                            const ContextFactory& contexts);
+                                            const ContextFactory& contexts, LogTurn* turn);
 
 // Call it if the replay of `state` has found a chunk to be lost. Unless that is because another checkpoint has replaced
-// it, the log gives up its checkpoint and its segments, and takes the next checkpoint from etcd.
+// it, the log gives up its checkpoint and its segments, and the next append takes a checkpoint from etcd.
 Status discard_unreadable_log(LogWriter& writer, const LogState& state, const Error& loss, const CallContext& context);
 
 }  // namespace sparsefs::maintenance

@@ -128,8 +128,9 @@ Result<std::optional<LogComparison>> read_log_comparison(etcd::KeyValueStore& et
   });
 }
 
-Status protect_log(LogWriter& writer, const Status& confirmation, metadata::RootSnapshot& snapshot,
-                   const ContextFactory& contexts) {
+Status protect_log(LogWriter& writer, const SnapshotConfirmation& snapshot_confirmation,
+                   metadata::RootSnapshot& snapshot, const ContextFactory& contexts) {
+  const auto& [confirmation, earlier_state] = snapshot_confirmation;
   const bool is_store_full = has_error_code(confirmation, ErrorCode::kNoSpace);
   if (!confirmation && !is_store_full) {
     return make_error(confirmation.error().code,
@@ -141,7 +142,10 @@ Status protect_log(LogWriter& writer, const Status& confirmation, metadata::Root
   const LogState state = TRY(read);
   snapshot.pinned_upload_ids.merge(state.list_upload_ids());
   if (is_store_full) return protect_unconfirmed_snapshot(writer, state, snapshot, contexts);
-  return state.checkpoint ? compare_snapshot(writer, state, snapshot, contexts) : Status();
+  if (!state.checkpoint) return {};
+  const bool needs_earlier_state = state.checkpoint->sequence > snapshot.sequence && earlier_state.checkpoint &&
+                                   earlier_state.generation_id == state.generation_id;
+  return compare_snapshot(writer, needs_earlier_state ? earlier_state : state, snapshot, contexts);
 }
 
 }  // namespace sparsefs::maintenance

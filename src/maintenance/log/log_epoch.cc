@@ -29,16 +29,17 @@ Result<etcd::Sequence> delete_old_records(etcd::KeyValueStore& etcd, const std::
   return generation.sequence_offset;
 }
 
-Result<LogState> start_log(const LogServices& services, bool stores_checkpoint, const ContextFactory& contexts) {
+}  // namespace
+
+Result<LogState> start_log(const LogServices& services, bool stores_checkpoint, const ContextFactory& contexts,
+                           LogTurn* turn) {
   return etcd::retry_with_compaction_hold(
       services.etcd, contexts.make_context(), [&](const CallContext& context) -> Result<LogState> {
         LogState state = TRY(write_checkpoint_record(services.etcd, context));
-        if (stores_checkpoint) state.checkpoint = TRY(store_etcd_checkpoint(services, state.upload_id, contexts));
+        if (stores_checkpoint) state.checkpoint = TRY(store_etcd_checkpoint(services, state.upload_id, contexts, turn));
         return state;
       });
 }
-
-}  // namespace
 
 Result<VersionedLogState> seal_log(store::Anchor& anchor, const std::string& generation_id,
                                    const CallContext& context) {

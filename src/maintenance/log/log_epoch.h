@@ -1,13 +1,15 @@
 #pragma once
 
 #include "base/context_factory.h"
-#include "etcd/key_value_store.h"
-#include "maintenance/log/log_state.h"
-#include "store/chunk_store.h"
+#include "maintenance/log/log_writer.h"
 
 // How a recovery or a rollback moves the log to a new restore generation: seal_log(), replay_log(), fill etcd,
 // attach_log(), and only then let clients in. After a failure, begin again with another generation ID.
 namespace sparsefs::maintenance {
+
+// Returns the state of a log that begins now, with etcd's durable keys as its checkpoint. Renews `turn` meanwhile.
+Result<LogState> start_log(const LogServices& services, bool stores_checkpoint, const ContextFactory& contexts,
+                           LogTurn* turn = nullptr);
 
 // Gives the log to the generation `generation_id`, and returns it. No earlier etcd confirms anything from then on.
 // Fails with kNotFound if there is no anchor.

@@ -97,4 +97,9 @@ Status replay_log(store::ChunkStore& store, const LogState& state, etcd::Sequenc
   return changes.visit_remaining_keys(visitor);
 }
 
+Status check_log_readable(store::ChunkStore& store, const LogState& state, const ContextFactory& contexts) {
+  if (!state.checkpoint) return {};
+  return replay_log(store, state, state.last_record.sequence, [](const etcd::Put&) { return Status(); }, contexts);
+}
+
 }  // namespace sparsefs::maintenance

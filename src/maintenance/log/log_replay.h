@@ -19,4 +19,7 @@ Result<std::vector<LogRecord>> read_log_segment(store::ChunkStore& store, const 
 Status replay_log(store::ChunkStore& store, const LogState& state, etcd::Sequence sequence,
                   const metadata::BackupKeyVisitor& visitor, const ContextFactory& contexts);
 
+// Reads every chunk of `state`, if it has a checkpoint.
+Status check_log_readable(store::ChunkStore& store, const LogState& state, const ContextFactory& contexts);
+
 }  // namespace sparsefs::maintenance

@@ -55,6 +55,8 @@ class ConfirmationQueue {
     expiry_condition_.notify_all();
   }
 
+  void set_primary(bool is_primary) { is_primary_ = is_primary; }
+
   void handle_request(const net::HttpRequest& request, net::HttpResponder respond) EXCLUDES(mutex_) {
     if (request.target == kPingTarget) return respond({});
     if (request.target != kConfirmTarget) return respond({.status = 404});
@@ -92,6 +94,11 @@ class ConfirmationQueue {
       }
       const Result<LogWriter*> writer = log_.open_writer(contexts.make_context());
       const Status status = writer.and_then([&](LogWriter* opened) {
+        // The hosts come here while the primary is slow, which a second writer must not make worse for long.
+        const auto last = opened->get_last_state();
+        if (!is_primary_ && (!last || last->state.last_record.sequence < record.position.sequence)) {
+          return log_.confirm_in_turn(record, /*asks_services=*/false, contexts.make_context());
+        }
         return opened->confirm_record(record.position, contexts.make_context(), record.chain);
       });
       {
@@ -119,6 +126,7 @@ class ConfirmationQueue {
   }
 
   MetadataLog& log_;
+  std::atomic<bool> is_primary_ = false;
   Mutex mutex_;
   ConditionVariable request_condition_;
   ConditionVariable expiry_condition_;
@@ -150,7 +158,7 @@ class ServiceRole {
     if (own_entry == addresses.end() || !has_announced_) {
       // This is also the check of an etcd that has just started.
       TRY(append_records(context));
-      TRY(etcd_.execute({.on_success = {etcd::Put{format_key(address_)}}}, context));
+      TRY(etcd_.execute({.on_success = {etcd::Put{format_key(address_)}}, .ignores_quota = true}, context));
       has_announced_ = true;
       if (addresses.empty()) log_.schedule_compaction(/*is_idle=*/true);
       return addresses.empty();
@@ -159,7 +167,11 @@ class ServiceRole {
     const std::string& watched = own_entry == addresses.begin() ? addresses.back() : *std::prev(own_entry);
     if (watched != watch_.address) watch_ = {watched != address_ ? watched : ""};
     if (own_entry != addresses.begin()) return false;
-    TRY(append_records(context));
+    const ContextFactory contexts(context);
+    const Status status = append_records(context);
+    // The next service may reach the store. The last one stays, so that hosts do not append because it is slow.
+    if (!status && addresses.size() > 1) TRY(delete_announcement(address_, contexts.make_context()));
+    TRY(status);
     log_.schedule_compaction(/*is_idle=*/true);
     return true;
   }
@@ -191,7 +203,11 @@ class ServiceRole {
     (watch_.slow_pings <<= 1).set(0, latency > watch_.min_latency + kSlowPingDelay);
     if (has_reply && watch_.slow_pings.count() < kMaxSlowPingCount) return {};
     watch_ = {};
-    TRY(etcd_.execute({.on_success = {etcd::Delete{format_key(address)}}}, context));
+    return delete_announcement(address, context);
+  }
+
+  Status delete_announcement(const std::string& address, const CallContext& context) {
+    TRY(etcd_.execute({.on_success = {etcd::Delete{format_key(address)}}, .ignores_quota = true}, context));
     return {};
   }
 
@@ -211,7 +227,7 @@ class ServiceRole {
     LogWriter& writer = *TRY(log_.open_writer(context));
     if (SteadyClock::now() >= reload_time_) {
       const Result<LogState> state = writer.reload_state(context);
-      if (!has_error_code(state, ErrorCode::kNotFound)) TRY(state);
+      if (!has_error_code(state, ErrorCode::kNotFound) && !has_error_code(state, ErrorCode::kCorrupt)) TRY(state);
       TRY(adopt_parity_of_hosts(writer.get_services().store, context));
       reload_time_ = make_deadline(kReloadInterval);
     }
@@ -258,6 +274,7 @@ void run_log_service(const std::stop_token& stop_token, const LogServiceOptions&
   do {
     const Result<bool> is_primary = role.run_pass(contexts.make_context());
     if (is_primary) primary_gauge.Set(*is_primary ? 1 : 0);
+    queue.set_primary(is_primary.value_or(false));
     if (!is_primary && !has_failed && !stop_token.stop_requested()) {
       spdlog::warn("the log service at {} waits: {}", address, is_primary.error().message);
     }

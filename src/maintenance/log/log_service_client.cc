@@ -2,6 +2,7 @@
 
 #include "maintenance/log/log_state.h"
 #include "metadata/session/pins.h"
+#include "net/retry.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -19,6 +20,25 @@ constexpr Duration kMaxEtcdAllowance = std::chrono::seconds(4);
 Result<std::vector<std::string>> list_log_services(etcd::KeyValueStore& etcd, const CallContext& context) {
   const etcd::TransactionResult result = TRY(etcd.execute({.on_success = {etcd::make_log_service_get()}}, context));
   return etcd::decode_log_service_addresses(result.results.at(0));
+}
+
+Status probe_log_services(net::HttpClient& http, etcd::KeyValueStore& etcd, const CallContext& context) {
+  const etcd::Transaction read{.on_success = {etcd::Get{etcd::kLogCounterKey}}};
+  const std::string id = etcd::generate_log_record_id(TRY(etcd.execute(read, context)).revision);
+  etcd::Transaction write{{etcd::require_absent(etcd::kLogRecordPrefix + id)}};
+  etcd::add_log_record(id, {}, write.on_success);
+  const auto record = write.add_get({etcd::kLogRecordPrefix + id}, etcd::Branch::kBoth);
+  const etcd::LogPosition position{TRY(etcd.execute(write, context)).find_key(record)->mod_revision, id};
+  for (net::Backoff backoff;;) {
+    const std::vector<std::string> addresses = TRY(list_log_services(etcd, context));
+    if (TRY(LogServiceClient(http, etcd)
+                .confirm_record({.position = position, .service_addresses = addresses}, context))) {
+      return {};
+    }
+    if (backoff.wait(context)) continue;
+    if (addresses.empty()) return make_error(ErrorCode::kUnavailable, "none has announced itself");
+    return make_error(ErrorCode::kUnavailable, "that at {} cannot append", addresses.front());
+  }
 }
 
 Result<bool> LogServiceClient::confirm_record(const etcd::AwaitedRecord& record, const CallContext& context) {

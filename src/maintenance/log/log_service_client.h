@@ -26,6 +26,9 @@ inline constexpr Duration kLogServiceTimeout = kMaxReplyDelay + Duration(400);
 // Returns the addresses of the log services, the primary first.
 Result<std::vector<std::string>> list_log_services(etcd::KeyValueStore& etcd, const CallContext& context);
 
+// Writes an empty record, and fails unless a log service confirms it before `context` expires.
+Status probe_log_services(net::HttpClient& http, etcd::KeyValueStore& etcd, const CallContext& context);
+
 // Has a log service confirm a record, so that the commits of many hosts share appends. Thread-safe.
 class LogServiceClient {
  public:

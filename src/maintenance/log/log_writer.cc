@@ -4,6 +4,8 @@
 
 #include "base/metrics.h"
 #include "etcd/restore_generation.h"
+#include "maintenance/collection/mark.h"
+#include "maintenance/log/log_epoch.h"
 #include "maintenance/log/log_replay.h"
 #include "metadata/log_keys.h"
 #include "metadata/session/pins.h"
@@ -33,6 +35,10 @@ bool contains_record(std::span<const LogRecord> records, const etcd::LogPosition
 }
 
 }  // namespace
+
+prometheus::Counter& get_checkpoint_counter() {
+  return get_counter("log_checkpoints", "Checkpoints of the metadata log that this process stored");
+}
 
 Result<size_t> add_log_segment(store::ChunkStore& store, std::span<const LogRecord> records, LogState& state,
                                const CallContext& context) {
@@ -70,8 +76,10 @@ Status LogWriter::append_records(const CallContext& context) {
 // The etcd that wrote the chain had the log's last record at that time, and so every confirmed update.
 Status LogWriter::append_chain(const etcd::RecordChain& chain, const CallContext& context) {
   if (!accepts_chains_ || chain.generation_id.empty()) return {};
-  const auto current = TRY(load_state(context));
-  if (!current || current->state.generation_id != chain.generation_id) return {};
+  const auto loaded = load_state(context);
+  if (has_error_code(loaded, ErrorCode::kCorrupt)) return {};
+  const auto current = TRY(loaded);
+  if (!current || !current->state.checkpoint || current->state.generation_id != chain.generation_id) return {};
   const auto last = std::ranges::find(chain.records, current->state.last_record, &LogRecord::position);
   if (last == chain.records.end() || std::next(last) == chain.records.end()) return {};
   LogState state = current->state;
@@ -82,20 +90,26 @@ Status LogWriter::append_chain(const etcd::RecordChain& chain, const CallContext
 
 Status LogWriter::append_until(etcd::Sequence sequence, const CallContext& context) {
   for (net::Backoff backoff(Duration(2), Duration(200));;) {
-    const auto current = TRY(load_state(context));
-    if (current && current->state.last_record.sequence >= sequence) return {};
     const uint64_t conflict_count = conflict_count_;
-    if (TRY(append_page(context))) return {};
+    const auto loaded = load_state(context);
+    if (has_error_code(loaded, ErrorCode::kCorrupt)) {
+      TRY(replace_erased_anchor(context));
+    } else {
+      const auto current = TRY(loaded);
+      if (current && current->state.checkpoint && current->state.last_record.sequence >= sequence) return {};
+      if (TRY(append_page(current, context))) return {};
+    }
     if (conflict_count_ != conflict_count) backoff.wait(context);
     TRY(metadata::check_context(context, "appending to the metadata log"));
   }
 }
 
-Result<bool> LogWriter::append_page(const CallContext& context) {
-  const auto current = TRY(load_state(context));
+Result<bool> LogWriter::append_page(const std::shared_ptr<const VersionedLogState>& current,
+                                    const CallContext& context) {
   if (!current) return restart_log(nullptr, context).transform([] { return false; });
   const PendingRecords pending = TRY(reader_.read_records(current->state, context));
   if (pending.relation != LogRelation::kContinues) return handle_divergence(*current, pending, context);
+  if (!current->state.checkpoint) return restart_log(current.get(), context).transform([] { return false; });
   if (pending.has_refusal)
     TRY(services_.etcd.execute({.on_success = {etcd::Delete{metadata::keys::kLogRefusal}}}, context));
 
@@ -175,18 +189,45 @@ Result<bool> LogWriter::handle_divergence(const VersionedLogState& current, cons
   return make_error(ErrorCode::kConflict, "{}", message);
 }
 
-// The first checkpoint will cover the earlier records. Their clients may be waiting, so the log lists their IDs.
+Result<bool> LogWriter::take_restart_turn(const CallContext& context) {
+  needs_reload_ = true;
+  if (TRY(restart_turn_.try_take(context))) return true;
+  ++conflict_count_;
+  return false;
+}
+
+// The anchor keeps `outdated` until the new checkpoint is stored, which may take longer than `context` has left.
 Status LogWriter::restart_log(const VersionedLogState* outdated, const CallContext& context) {
+  const ContextFactory contexts(context);
   TRY(services_.store.verify_location(UINT64_MAX, context));
-  LogState state = TRY(write_checkpoint_record(services_.etcd, context));
+  if (!TRY(take_restart_turn(context))) return {};
+  const LogTurn::Releaser releaser(restart_turn_);
+  const auto current = TRY(load_state(context));
+  if ((current ? current->version : store::AnchorVersion()) !=
+      (outdated ? outdated->version : store::AnchorVersion())) {
+    return {};
+  }
+  Result<LogState> started = start_log(services_, /*stores_checkpoint=*/true, contexts, &restart_turn_);
+  // A log that confirms nothing still lets a collection free the space for its checkpoint.
+  const bool is_store_full = has_error_code(started, ErrorCode::kNoSpace);
+  if (is_store_full && outdated != nullptr && !outdated->state.checkpoint &&
+      TRY(reader_.read_records(outdated->state, contexts.make_context())).relation == LogRelation::kContinues) {
+    return std::unexpected(started.error());
+  }
+  LogState state = TRY(is_store_full ? start_log(services_, /*stores_checkpoint=*/false, contexts) : started);
+  // The scan is valid only if etcd has not gone back in time since the record.
+  if (TRY(reader_.read_records(state, contexts.make_context())).relation != LogRelation::kContinues) return {};
   if (outdated != nullptr) state.rollback_sequence = outdated->state.rollback_sequence;
-  std::vector<etcd::LogPosition> records = TRY(list_records_before(services_.etcd, state.upload_id, context));
+  // The checkpoint covers the earlier records. Their clients may be waiting, so the log lists their IDs.
+  auto records = TRY(list_records_before(services_.etcd, state.upload_id, contexts.make_context()));
   for (auto& record : std::span(records).last(std::min(records.size(), kMaxInheritedRecordCount))) {
     state.tail.push_back({std::move(record)});
   }
   const etcd::Sequence sequence = state.upload_id;
-  if (!TRY(store_state(outdated, std::move(state), context))) return {};
+  if (!TRY(store_state(outdated, std::move(state), contexts.make_context()))) return {};
+  if (is_store_full) return std::unexpected(started.error());
   spdlog::info("the metadata log starts at sequence {}", sequence);
+  get_checkpoint_counter().Increment();
   const MutexLock lock(cache_mutex_);
   has_unknown_records_ = true;
   return {};
@@ -216,9 +257,6 @@ Result<bool> LogWriter::store_state(const VersionedLogState* expected, LogState 
 Result<std::shared_ptr<const VersionedLogState>> LogWriter::load_state(const CallContext& context) {
   if (!needs_reload_) return get_last_state();
   Result<VersionedLogState> read = read_log_state(services_.anchor, context);
-  if (has_error_code(read, ErrorCode::kCorrupt) && replace_erased_anchor(context)) {
-    read = read_log_state(services_.anchor, context);
-  }
   if (has_error_code(read, ErrorCode::kNotFound)) return nullptr;
   auto current = std::make_shared<const VersionedLogState>(TRY(std::move(read)));
   needs_reload_ = false;
@@ -231,17 +269,31 @@ Result<std::shared_ptr<const VersionedLogState>> LogWriter::load_state(const Cal
   return last_state_ = std::move(current);
 }
 
-// The log then starts again from etcd. A surviving value is kept for a recovery unless etcd has all its records.
+// A surviving value is left to a recovery unless etcd has all its records.
 Status LogWriter::replace_erased_anchor(const CallContext& context) {
+  const ContextFactory contexts(context);
   const Result<store::AnchorValue> value = services_.anchor.read_surviving_value(context);
-  const LogState survivor =
-      has_error_code(value, ErrorCode::kNotFound) ? LogState() : TRY(decode_log_state(TRY(value).content));
-  const LogRelation relation = TRY(reader_.read_records(survivor, context)).relation;
+  const bool has_survivor = !has_error_code(value, ErrorCode::kNotFound);
+  VersionedLogState survivor;
+  if (has_survivor) survivor = {TRY(value).version, TRY(decode_log_state(value->content))};
+  // `survivor` may be from the anchor that another writer has just created.
+  const auto loaded = load_state(context);
+  if (!has_error_code(loaded, ErrorCode::kCorrupt)) return loaded.transform([](const auto& /*state*/) {});
+  const LogRelation relation = TRY(reader_.read_records(survivor.state, context)).relation;
   if (relation != LogRelation::kContinues && relation != LogRelation::kIsAhead) {
-    return make_error(ErrorCode::kConflict, "etcd lacks updates that the lost anchor had");
+    return make_error(ErrorCode::kCorrupt, "{}, and etcd lacks updates that it had", loaded.error().message);
   }
-  spdlog::warn("most disks of the anchor were replaced, so the metadata log starts again from etcd");
-  TRY(services_.anchor.force_create(encode_log_state({.rollback_sequence = survivor.rollback_sequence}), context));
+  if (!TRY(take_restart_turn(context))) return {};
+  const LogTurn::Releaser releaser(restart_turn_);
+  if (const Status replay = check_log_readable(services_.store, survivor.state, contexts); !replay) {
+    if (!is_loss(replay.error())) return replay;
+    survivor.state.checkpoint.reset();
+  }
+  const auto version =
+      services_.anchor.force_create(survivor.version, encode_log_state(survivor.state), contexts.make_context());
+  if (has_error_code(version, ErrorCode::kConflict)) return {};
+  TRY(version);
+  spdlog::warn("most disks of the anchor were replaced, so it continues from its surviving copy and from etcd");
   return {};
 }
 
@@ -253,7 +305,7 @@ Result<LogState> LogWriter::reload_state(const CallContext& context) {
       auto ownership = TRY(mutex_.lock(context));
       const TimedMutexLock lock(mutex_, std::move(ownership));
       needs_reload_ = true;
-      TRY(load_state(context));
+      if (!has_error_code(read, ErrorCode::kCorrupt)) TRY(load_state(context));
     }
   }
   return TRY(std::move(read)).state;
@@ -332,7 +384,7 @@ Status LogWriter::delete_appended_records(size_t min_count, const CallContext& c
   bool has_unknown_records = false;
   {
     const MutexLock lock(cache_mutex_);
-    if (!last_state_) return {};
+    if (!last_state_ || !last_state_->state.checkpoint) return {};
     last_record = last_state_->state.last_record;
     const auto find = [&](etcd::Sequence sequence) REQUIRES(cache_mutex_) {
       return std::ranges::lower_bound(recent_records_, sequence, {}, &etcd::LogPosition::sequence);

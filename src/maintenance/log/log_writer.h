@@ -2,8 +2,10 @@
 
 #include <deque>
 
+#include "base/metrics.h"
 #include "base/timed_mutex.h"
 #include "maintenance/log/etcd_records.h"
+#include "maintenance/log/log_turn.h"
 #include "store/chunk_store.h"
 
 namespace sparsefs::maintenance {
@@ -14,12 +16,15 @@ struct LogServices {
   store::Anchor& anchor;
 };
 
+prometheus::Counter& get_checkpoint_counter();
+
 // Moves records to the end of `state.segments`, as many as fit in one chunk, and returns their number.
 Result<size_t> add_log_segment(store::ChunkStore& store, std::span<const LogRecord> records, LogState& state,
                                const CallContext& context);
 
 // Appends etcd's records to the log. Any number of writers may run at once: each update of the anchor is conditional.
-// A writer begins a new log if the store has none, or only an outdated copy. Thread-safe.
+// If the store has no log, an outdated copy or one without a checkpoint, an append first stores a checkpoint from etcd.
+// Thread-safe.
 class LogWriter {
  public:
   // Only a read from etcd shows that the cluster has left a store, so `accepts_chains` is for one that cannot move.
@@ -58,7 +63,8 @@ class LogWriter {
   };
 
   // These return false if the caller must try again.
-  Result<bool> append_page(const CallContext& context) REQUIRES(mutex_);
+  Result<bool> append_page(const std::shared_ptr<const VersionedLogState>& current, const CallContext& context)
+      REQUIRES(mutex_);
   Result<bool> store_records(const VersionedLogState& current, LogState state, std::span<const LogRecord> records,
                              const CallContext& context) REQUIRES(mutex_);
   Result<bool> handle_divergence(const VersionedLogState& current, const PendingRecords& pending,
@@ -71,6 +77,8 @@ class LogWriter {
   Status append_until(etcd::Sequence sequence, const CallContext& context) REQUIRES(mutex_);
   // Returns null if there is no anchor.
   Result<std::shared_ptr<const VersionedLogState>> load_state(const CallContext& context) REQUIRES(mutex_);
+  Result<bool> take_restart_turn(const CallContext& context) REQUIRES(mutex_);
+  // These two succeed without an effect if another writer is at work.
   Status replace_erased_anchor(const CallContext& context) REQUIRES(mutex_);
   Status restart_log(const VersionedLogState* outdated, const CallContext& context) REQUIRES(mutex_);
   Result<size_t> add_records(std::span<const LogRecord> records, LogState& state, const CallContext& context);
@@ -83,6 +91,7 @@ class LogWriter {
   const bool accepts_chains_;
   TimedMutex mutex_;  // Held across requests.
   PendingRecordReader reader_ GUARDED_BY(mutex_);
+  LogTurn restart_turn_{services_.etcd, "restart", std::chrono::seconds(3)};  // Used under `mutex_`.
   bool needs_reload_ GUARDED_BY(mutex_) = true;
   uint64_t conflict_count_ GUARDED_BY(mutex_) = 0;
 

@@ -12,6 +12,10 @@ namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(30);
 constexpr Duration kPreparationTimeout = std::chrono::seconds(5);
+constexpr Duration kMinTurnPollInterval{10};
+constexpr Duration kMaxTurnPollInterval{2000};
+// Covers LogCompactionOptions::min_record_age, during which the turn is not renewed.
+constexpr Duration kCheckpointTurnDuration = std::chrono::seconds(10);
 constexpr Duration kCompactionRetryDelay = std::chrono::seconds(1);
 constexpr Duration kCheckpointRetryDelay = std::chrono::seconds(5);
 // Each deletion is a Raft write, and each record that waits for one slows the reads of the next appends.
@@ -53,15 +57,59 @@ MetadataLog::~MetadataLog() {
 }
 
 Status MetadataLog::confirm_record(const etcd::AwaitedRecord& record, const CallContext& context) {
-  return net::retry_while_unavailable(context, [&]() -> Status {
-    if (TRY(services_.confirm_record(record, context))) return {};
-    const CallContext attempt = context.with_timeout(kRequestTimeout);
-    Status status = TRY(open_writer(attempt))->confirm_record(record.position, attempt, record.chain);
-    schedule_compaction(/*is_idle=*/false);
-    // Another writer may be replacing an erased anchor, or another etcd member may have an intact record.
-    if (has_error_code(status, ErrorCode::kCorrupt)) status.error().code = ErrorCode::kUnavailable;
-    return status;
-  });
+  if (TRY(services_.confirm_record(record, context))) return {};
+  return confirm_in_turn(record, /*asks_services=*/true, context);
+}
+
+Status MetadataLog::confirm_in_turn(const etcd::AwaitedRecord& record, bool asks_services, const CallContext& context) {
+  // One call waits on behalf of the process. The log is ordered, so the others then have little left to wait for.
+  auto ownership = TRY(fallback_mutex_.lock(context));
+  const TimedMutexLock lock(fallback_mutex_, std::move(ownership));
+  etcd::AwaitedRecord awaited = record;
+  for (net::Backoff backoff(kMinTurnPollInterval, asks_services ? kMaxTurnPollInterval : kMaxReplyDelay);;) {
+    const Result<bool> is_confirmed = try_confirm_record(awaited, asks_services, context);
+    if (is_confirmed == true) return {};
+    // A recovery may replace an erased anchor, another etcd member may have an intact record, and a bucket's policy may
+    // be changing.
+    constexpr std::array kTransientCodes{ErrorCode::kUnavailable, ErrorCode::kCorrupt, ErrorCode::kPermissionDenied};
+    if (!is_confirmed && !std::ranges::contains(kTransientCodes, is_confirmed.error().code)) {
+      return std::unexpected(is_confirmed.error());
+    }
+    if (backoff.wait(context)) continue;
+    return make_error(context.stop_token.stop_requested() ? ErrorCode::kCancelled : ErrorCode::kUnavailable, "{}",
+                      is_confirmed ? "no log service works, and other processes have failed to append"
+                                   : is_confirmed.error().message);
+  }
+}
+
+Result<bool> MetadataLog::try_confirm_record(etcd::AwaitedRecord& record, bool asks_services,
+                                             const CallContext& context) {
+  etcd::Transaction read;
+  const auto confirmed = read.add_get({metadata::keys::kLogConfirmedSequence});
+  const auto turn = read.add_get({append_turn_.get_key()});
+  const auto services = read.add_get(etcd::make_log_service_get());
+  const etcd::TransactionResult result = TRY(etcd_.execute(read, context));
+  if (decode_confirmed_sequence(result.find_key(confirmed)) >= record.position.sequence &&
+      TRY(is_record_confirmed(etcd_, record.position, context))) {
+    return true;
+  }
+  // After a recovery, the services announce themselves only when the hosts are already waiting.
+  record.service_addresses = etcd::decode_log_service_addresses(result.get_keys(services));
+  if (asks_services && TRY(services_.confirm_record(record, context))) return true;
+  if (!TRY(append_turn_.try_take(result.find_key(turn), context))) return false;
+  const LogTurn::Releaser releaser(append_turn_);
+
+  const CallContext attempt = context.with_timeout(kRequestTimeout);
+  LogWriter& writer = *TRY(open_writer(attempt));
+  const Status status = writer.confirm_record(record.position, attempt, record.chain);
+  schedule_compaction(/*is_idle=*/false);
+  if (!status && status.error().code != ErrorCode::kConflict) return std::unexpected(status.error());
+  // This tells the processes that wait for the turn.
+  if (const auto last = writer.get_last_state(); last && last->state.checkpoint) {
+    std::ignore = delete_records(etcd_, {}, last->state.last_record, attempt);
+  }
+  if (status || TRY(is_record_confirmed(etcd_, record.position, context))) return true;
+  return std::unexpected(status.error());
 }
 
 Status MetadataLog::prepare_store(const CallContext& context) {
@@ -125,6 +173,7 @@ void MetadataLog::schedule_compaction(bool is_idle) {
 
 void MetadataLog::run_compactions(const std::stop_token& stop_token) {
   const ContextFactory contexts(kRequestTimeout, Priority::kCommit, stop_token);
+  bool has_reported_pruning = false;
   for (bool has_failed = false;;) {
     bool is_idle = false;
     {
@@ -146,11 +195,17 @@ void MetadataLog::run_compactions(const std::stop_token& stop_token) {
     const size_t max_tail_size = is_idle ? store::kMaxAnchorSize / 4 : options_.max_tail_size;
     const Status compaction = compact_log_tail(writer, {.max_tail_size = max_tail_size}, contexts.make_context());
     handle_outcome("a compaction", deletion ? compaction : deletion, has_failed, kCompactionRetryDelay, stop_token);
+    // Mounts need no permission to delete, so a failure must not delay the compactions.
+    if (const Status pruning = writer.get_services().anchor.delete_old_values(contexts.make_context());
+        !pruning && !std::exchange(has_reported_pruning, true)) {
+      spdlog::warn("cannot delete the old versions of the anchor: {}", pruning.error().message);
+    }
   }
 }
 
 void MetadataLog::run_checkpoints(const std::stop_token& stop_token) {
   const ContextFactory contexts(kRequestTimeout, Priority::kDemandRead, stop_token);
+  LogTurn turn(etcd_, "checkpoint", kCheckpointTurnDuration);
   for (bool has_failed = false;;) {
     {
       const MutexLock lock(mutex_);
@@ -159,9 +214,15 @@ void MetadataLog::run_checkpoints(const std::stop_token& stop_token) {
       needs_checkpoint_ = false;
     }
     LogWriter& writer = *writer_;
-    const Status status = writer.reload_state(contexts.make_context()).and_then([&](const LogState& state) {
-      return is_checkpoint_due(state, options_) ? write_checkpoint(writer, options_, contexts) : Status();
-    });
+    const Status status = [&]() -> Status {
+      if (!TRY(turn.try_take(contexts.make_context()))) {
+        sleep_unless_stopped(kCompactionRetryDelay, stop_token);
+        return {};
+      }
+      const LogTurn::Releaser releaser(turn);
+      if (!is_checkpoint_due(TRY(writer.reload_state(contexts.make_context())), options_)) return {};
+      return write_checkpoint(writer, options_, contexts, &turn);
+    }();
     handle_outcome("a checkpoint", status, has_failed, kCheckpointRetryDelay, stop_token);
   }
 }

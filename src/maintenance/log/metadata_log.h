@@ -18,8 +18,12 @@ class MetadataLog {
   // Spares the writer a store of its own. Call it before any other method.
   void share_store(store::ChunkStore& store) { shared_store_ = &store; }
 
-  // As LogWriter::confirm_record(). It asks the log services, and appends by itself if none of them works.
-  Status confirm_record(const etcd::AwaitedRecord& record, const CallContext& context);
+  // As LogWriter::confirm_record(). It asks the log services, and if none of them works, takes turns with the other
+  // processes in appending.
+  Status confirm_record(const etcd::AwaitedRecord& record, const CallContext& context) EXCLUDES(fallback_mutex_);
+  // The second part of that. A log service calls it without `asks_services`.
+  Status confirm_in_turn(const etcd::AwaitedRecord& record, bool asks_services, const CallContext& context)
+      EXCLUDES(fallback_mutex_);
 
   // Call it before metadata::raise_format_version(). The version stays at 4 until the store is ready for the anchor,
   // which needs an answer from every store node, or a bucket with conditional writes. That case is no error.
@@ -36,6 +40,9 @@ class MetadataLog {
   void schedule_compaction(bool is_idle) EXCLUDES(mutex_);
 
  private:
+  // Returns false if another process has the turn. Updates the addresses in `record`.
+  Result<bool> try_confirm_record(etcd::AwaitedRecord& record, bool asks_services, const CallContext& context)
+      REQUIRES(fallback_mutex_);
   void run_compactions(const std::stop_token& stop_token) EXCLUDES(mutex_);
   void run_checkpoints(const std::stop_token& stop_token) EXCLUDES(mutex_);
 
@@ -45,6 +52,9 @@ class MetadataLog {
   const LogCompactionOptions options_;
   store::ChunkStore* shared_store_ = nullptr;
   LogServiceClient services_;
+
+  TimedMutex fallback_mutex_;  // Held across requests, and taken before `open_mutex_`.
+  LogTurn append_turn_{etcd_, "append", std::chrono::seconds(1)};  // Used under `fallback_mutex_`.
 
   TimedMutex open_mutex_;
   std::unique_ptr<store::StoreBackend> own_store_ GUARDED_BY(open_mutex_);

@@ -245,12 +245,13 @@ Result<bool> LogRecovery::replace_lost_anchor() {
   const auto value = anchor.read_surviving_value(contexts_.make_context());
   Result<LogState> survivor = value.and_then([](const auto& found) { return decode_log_state(found.content); });
   if (!survivor && !is_loss(survivor.error())) return std::unexpected(survivor.error());
-  const LogState state = survivor.value_or(LogState());
-  if (!TRY(inspect_etcd(state)).is_current()) {
-    TRY(anchor.force_create(encode_log_state(state), contexts_.make_context()));
-    return false;
-  }
-  TRY(anchor.force_create(encode_log_state({.rollback_sequence = state.rollback_sequence}), contexts_.make_context()));
+  LogState state = survivor.value_or(LogState());
+  const bool is_current = TRY(inspect_etcd(state)).is_current();
+  const ContextFactory replay_contexts(contexts_.make_context().with_timeout(kAnchorTimeout));
+  if (is_current && !check_log_readable(*store_.chunks, state, replay_contexts)) state.checkpoint.reset();
+  TRY(anchor.force_create(value.value_or(store::AnchorValue()).version, encode_log_state(state),
+                          contexts_.make_context()));
+  if (!is_current) return false;
   LogWriter writer({etcd_, *store_.chunks, anchor});
   TRY(ensure_checkpoint(writer, contexts_));
   return true;

@@ -149,7 +149,9 @@ Status delete_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const
   // The condition keeps a delayed copy from deleting a root that has changed, or a later one of the same name.
   const etcd::Compare condition =
       etcd::require_mod_revision(key, root.image ? stored->mod_revision : stored->create_revision);
-  TRY(etcd.execute({{condition}, {etcd::Delete{key}}}, context));
+  etcd::Transaction deletion{.conditions = {condition}, .on_success = {etcd::Delete{key}}, .is_removal = true};
+  if (root.image) deletion.confirmed_branch = etcd::Branch::kBoth;
+  TRY(etcd.execute(deletion, context));
   return {};
 }
 

@@ -6,6 +6,7 @@
 #include "etcd/etcd_gateway.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
+#include "metadata/log_keys.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -127,6 +128,7 @@ Result<std::optional<RetentionSetting>> read_retention(etcd::KeyValueStore& etcd
 Status set_retention(etcd::KeyValueStore& etcd, uint64_t keep_revisions, const CallContext& context) {
   TRY(validate_keep_revisions(keep_revisions, "keep_revisions"));
   TRY(update_retention(etcd, [&](const auto&) { return RetentionSetting{keep_revisions, Source::kCommand}; }, context));
+  TRY(confirm_updates(etcd, context));
   return {};
 }
 

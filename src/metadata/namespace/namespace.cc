@@ -108,6 +108,7 @@ Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& n
   TRY(replace_link_parent(transaction, inode, name.parent, 0));
   TRY(transaction.drop_link(inode));
   transaction.delete_entry(name);
+  transaction.mark_as_removal();
   return inode;
 }
 
@@ -163,7 +164,6 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
     if (result.target) TRY(check(TRY(transaction.get_inode(target.parent)), target, *result.target));
   }
 
-  transaction.require_confirmation();
   transaction.order_before_commits(result.moved);
   if (result.target) transaction.order_before_commits(*result.target);
   TRY(add_lock_conditions(
@@ -425,7 +425,6 @@ Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallConte
     const Inode parent = TRY(transaction.require_free_name(name));
     Inode inode = TRY(transaction.get_inode(id));
     if (S_ISDIR(inode.mode)) return make_error(ErrorCode::kPermissionDenied, "cannot hard-link directory {}", id);
-    transaction.require_confirmation();
     transaction.record_inode_change(id);
     ++inode.link_count;
     if (state_->etcd.get_format_version() >= kMinLinkParentsFormatVersion)

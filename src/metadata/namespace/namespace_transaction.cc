@@ -310,7 +310,7 @@ Status NamespaceTransaction::copy_history(InodeId id, InodeId successor_id,
 
 Update NamespaceTransaction::take_update() {
   for (const InodeId id : changed_directories_) add_write(make_mtime_put(id, time_, time_));
-  return {std::move(conditions_), std::move(writes_), std::move(final_read_), needs_confirmation_};
+  return {std::move(conditions_), std::move(writes_), std::move(final_read_), is_removal_};
 }
 
 void NamespaceTransaction::record_success(etcd::Sequence sequence) {

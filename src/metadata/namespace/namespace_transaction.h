@@ -60,8 +60,8 @@ class NamespaceTransaction {
   // Requires that none of those has a mark (metadata/edit/replacement_marks.h). With `revokes_marks`, reads them first.
   Status require_no_replacement(bool revokes_marks);
   OrderedFiles get_ordered_files() const { return {ordered_file_ids_, revision_}; }
-  // Makes the call wait until the metadata log has the update.
-  void require_confirmation() { needs_confirmation_ = true; }
+  // See etcd::Transaction::is_removal.
+  void mark_as_removal() { is_removal_ = true; }
   void set_final_read(etcd::Get get) { final_read_ = std::move(get); }
   void add_condition(etcd::Compare condition) { conditions_.push_back(std::move(condition)); }
   void add_write(etcd::Operation write) { writes_.push_back(std::move(write)); }
@@ -94,7 +94,7 @@ class NamespaceTransaction {
   std::vector<etcd::Compare> conditions_;
   std::vector<etcd::Operation> writes_;
   std::optional<etcd::Get> final_read_;
-  bool needs_confirmation_ = false;
+  bool is_removal_ = false;
   std::vector<Inode> written_inodes_;
   std::vector<InodeId> ordered_file_ids_;
 };

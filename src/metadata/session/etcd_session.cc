@@ -172,9 +172,9 @@ class EtcdSession final : public TransferableSession {
   bool is_compaction_pending(InodeId id) override { return replaced_heads_.is_compaction_pending(id); }
 
  private:
-  // No commit covers a file that this host has created and left empty.
+  // No commit covers an empty file, whose creation may have failed to be confirmed, or still wait on another host.
   Status confirm_creation(const BasePinState& state, const CallContext& context) {
-    if (state.head.sequence != state.create_revision || state.head.sequence <= confirmed_sequence_) return {};
+    if (state.head.sequence <= confirmed_sequence_) return {};
     confirmed_sequence_ = TRY(confirm_updates(etcd_, context));
     return {};
   }

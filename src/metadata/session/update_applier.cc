@@ -31,13 +31,15 @@ UpdateApplier::Slot UpdateApplier::take_slot() {
 Result<std::optional<AppliedUpdate>> UpdateApplier::apply_in_slot(Slot& slot, Update update,
                                                                   const CallContext& context) {
   // An update never compares with revision 0, which would hold again once the idle slot has been pruned.
-  while (slot.revision == 0 || slot.has_pending_update) TRY(resolve_pending_update(slot, false, context));
+  while (slot.revision == 0 || slot.has_pending_update) TRY(resolve_pending_update(slot, {}, context));
 
   update.conditions.push_back(etcd::require_mod_revision(slot.key, slot.revision));
   update.writes.emplace_back(etcd::Put{slot.key, kApplied});
   slot.has_pending_update = true;
-  etcd::Transaction transaction{std::move(update.conditions), std::move(update.writes)};
-  if (update.needs_confirmation) transaction.confirmed_branch = etcd::Branch::kSuccess;
+  etcd::Transaction transaction{.conditions = std::move(update.conditions),
+                                .on_success = std::move(update.writes),
+                                .confirmed_branch = etcd::Branch::kSuccess,
+                                .is_removal = update.is_removal};
   const auto final_read = update.final_read.transform([&](const etcd::Get& get) { return transaction.add_get(get); });
   const auto slot_key = transaction.add_get({slot.key}, etcd::Branch::kFailure);
   const auto result = TRY(etcd_.execute(transaction, context));
@@ -55,7 +57,13 @@ Result<std::optional<AppliedUpdate>> UpdateApplier::apply_in_slot(Slot& slot, Up
     slot = {slot.key};
     return std::nullopt;
   }
-  const std::optional<etcd::Sequence> sequence = TRY(resolve_pending_update(slot, update.needs_confirmation, context));
+  const auto outcome = resolve_pending_update(
+      slot, {.confirmed_branch = etcd::Branch::kFailure, .is_removal = update.is_removal}, context);
+  if (has_error_code(outcome, ErrorCode::kNoSpace)) {
+    return make_error(ErrorCode::kUnavailable, "the outcome of a namespace update is unknown: {}",
+                      outcome.error().message);
+  }
+  const std::optional<etcd::Sequence> sequence = TRY(outcome);
   if (slot.revision == 0 && result.was_resent) {
     return make_error(ErrorCode::kUnavailable,
                       "the outcome of a namespace update is unknown: its request slot expired");
@@ -63,10 +71,10 @@ Result<std::optional<AppliedUpdate>> UpdateApplier::apply_in_slot(Slot& slot, Up
   return sequence.transform([](etcd::Sequence value) { return AppliedUpdate{value}; });
 }
 
-Result<std::optional<etcd::Sequence>> UpdateApplier::resolve_pending_update(Slot& slot, bool needs_confirmation,
+Result<std::optional<etcd::Sequence>> UpdateApplier::resolve_pending_update(Slot& slot, etcd::Transaction transaction,
                                                                             const CallContext& context) {
-  etcd::Transaction transaction{{etcd::require_mod_revision(slot.key, slot.revision)}, {etcd::Put{slot.key, kSettled}}};
-  if (needs_confirmation) transaction.confirmed_branch = etcd::Branch::kFailure;
+  transaction.conditions = {etcd::require_mod_revision(slot.key, slot.revision)};
+  transaction.on_success = {etcd::Put{slot.key, kSettled}};
   const auto slot_key = transaction.add_get({slot.key}, etcd::Branch::kFailure);
   const auto result = TRY(etcd_.execute(transaction, context));
   slot.has_pending_update = false;

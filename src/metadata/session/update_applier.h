@@ -9,7 +9,7 @@ struct Update {
   std::vector<etcd::Compare> conditions;
   std::vector<etcd::Operation> writes;
   std::optional<etcd::Get> final_read;  // Runs after `writes`, in their transaction.
-  bool needs_confirmation = false;      // A success is reported only once the metadata log has the update.
+  bool is_removal = false;              // See etcd::Transaction::is_removal.
 };
 
 struct AppliedUpdate {
@@ -24,7 +24,8 @@ class UpdateApplier {
  public:
   explicit UpdateApplier(etcd::KeyValueStore& etcd) : etcd_(etcd) {}
 
-  // Returns nothing if a condition failed; no copy of it can apply after that.
+  // Succeeds only once the metadata log has the update. Returns nothing if a condition failed; no copy of it can apply
+  // after that.
   Result<std::optional<AppliedUpdate>> apply(Update update, const CallContext& context) EXCLUDES(mutex_);
 
  private:
@@ -36,8 +37,9 @@ class UpdateApplier {
 
   Slot take_slot() EXCLUDES(mutex_);
   Result<std::optional<AppliedUpdate>> apply_in_slot(Slot& slot, Update update, const CallContext& context);
-  // Writes the slot unless an update already has. Returns that update's sequence.
-  Result<std::optional<etcd::Sequence>> resolve_pending_update(Slot& slot, bool needs_confirmation,
+  // Writes the slot unless an update already has. Returns that update's sequence. `transaction` has no operations, and
+  // only says how to confirm that update.
+  Result<std::optional<etcd::Sequence>> resolve_pending_update(Slot& slot, etcd::Transaction transaction,
                                                                const CallContext& context);
 
   etcd::KeyValueStore& etcd_;

@@ -60,8 +60,14 @@ class Anchor {
   virtual Result<AnchorValue> read_surviving_value(const CallContext& context) = 0;
 
   // Replaces the anchor, if any, by a new one on the reachable nodes. Not linearizable: the caller must know that the
-  // old majority is lost. The nodes of the old anchor that return join the new one.
-  virtual Result<AnchorVersion> force_create(std::string_view content, const CallContext& context) = 0;
+  // old majority is lost. The nodes of the old anchor that return join the new one. Fails with kConflict unless
+  // read_surviving_value() would still return `survivor`, which has number 0 if there was no readable value. Calls with
+  // equal arguments that reach the same store nodes create the same anchor, so a delayed one undoes no update.
+  virtual Result<AnchorVersion> force_create(const AnchorVersion& survivor, std::string_view content,
+                                             const CallContext& context) = 0;
+
+  // Deletes the old values that a bucket with versioning keeps. Call it after updates; it rarely makes a request.
+  virtual Status delete_old_values(const CallContext& /*context*/) { return {}; }
 
   // Changes nothing. Fails like read().
   virtual Result<AnchorHealth> check_health(const CallContext& context) = 0;

@@ -70,13 +70,13 @@ Status AnchorMembership::found_anchor(const CallContext& context) {
   return net::retry_while_unavailable(context, [&] { return update_members(Duration::max(), context); });
 }
 
-Result<AnchorVersion> AnchorMembership::replace_anchor(std::string_view content, const CallContext& context) {
+Result<AnchorVersion> AnchorMembership::replace_anchor(const AnchorVersion& survivor, std::string_view content,
+                                                       const CallContext& context) {
   const Targets targets = survey_nodes(context);
   const Vote previous = client_.get_newest_vote() ? *client_.get_newest_vote() : Vote{.configuration = {1}};
-  const auto vote = std::make_shared<const Vote>(
-      Vote{.configuration = {previous.configuration.generation + 1, generate_nonzero_id(), 0},
-           .members = select_members({}, list_candidates(targets, {}), parity_count_, Duration::zero()),
-           .record = previous.record.make_forced_successor(generate_nonzero_id(), content)});
+  TRY(previous.record.check_survivor(survivor));
+  const VotePointer vote = make_replacing_vote(
+      previous, select_members({}, list_candidates(targets, {}), parity_count_, Duration::zero()), content);
   if (vote->members.empty()) {
     return make_error(ErrorCode::kUnavailable, "no store node can hold an anchor: {}", describe_failures(targets));
   }

@@ -16,8 +16,9 @@ class AnchorMembership {
 
   // Gives the nodes an anchor of number 0, unless they have one. That needs an answer from every node.
   Status found_anchor(const CallContext& context);
-  // Starts a new generation on the nodes that work.
-  Result<AnchorVersion> replace_anchor(std::string_view content, const CallContext& context);
+  // Starts a new generation on the nodes that work, as Anchor::force_create().
+  Result<AnchorVersion> replace_anchor(const AnchorVersion& survivor, std::string_view content,
+                                       const CallContext& context);
   // Changes the members if select_members() says so, and updates the nodes that are behind. A node counts as down since
   // the first call that missed it. Fails with kNotFound if no node that answers has an anchor.
   // `lost_name` is a node that the operator has given up.

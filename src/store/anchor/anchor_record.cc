@@ -39,6 +39,12 @@ AnchorRecord AnchorRecord::make_forced_successor(WriteId write_id, std::string_v
   return {number + kForcedNumberGap, {write_id}, std::string(new_content)};
 }
 
+Status AnchorRecord::check_survivor(const AnchorVersion& expected) const {
+  if (get_version() == expected) return {};
+  return make_error(ErrorCode::kConflict, "the anchor was not replaced, because it has changed from version {} to {}",
+                    expected.number, number);
+}
+
 SwapOutcome AnchorRecord::find_outcome(const AnchorVersion& expected, WriteId write_id, bool was_sent) const {
   if (std::ranges::contains(write_ids, write_id)) return SwapOutcome::kApplied;
   const bool lists_successor = number > expected.number && number - expected.number <= write_ids.size();

@@ -30,6 +30,8 @@ struct AnchorRecord {
   Result<AnchorValue> get_value() const;
   AnchorRecord make_successor(WriteId write_id, std::string_view new_content) const;
   AnchorRecord make_forced_successor(WriteId write_id, std::string_view new_content) const;
+  // Fails with kConflict unless this record has the version that Anchor::force_create() expects.
+  Status check_survivor(const AnchorVersion& expected) const;
   // For a committed record whose version is not `expected`: the outcome of the update `write_id` of that version.
   // `was_sent` is false if that update has never left its process.
   SwapOutcome find_outcome(const AnchorVersion& expected, WriteId write_id, bool was_sent) const;

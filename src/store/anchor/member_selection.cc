@@ -78,9 +78,11 @@ size_t count_working_members(const AnchorMembers& members, std::span<const Membe
 
 // A lower m never shrinks the anchor, or processes with different settings would undo each other's changes.
 size_t compute_target_count(size_t member_count, std::span<const MemberCandidate> candidates, size_t parity_count) {
-  const size_t min_count = std::max({kMinMemberCount, 2 * parity_count + 1, member_count});
   std::map<std::string, size_t> rack_sizes;
   for (const MemberCandidate& candidate : candidates) ++rack_sizes[candidate.node.rack];
+  // Two halves of m+1 stand for 2m+1. Rounding them up while a rack lacks a node would raise m for good.
+  if (rack_sizes.size() == 2 && member_count > 0 && member_count % 2 == 0) --member_count;
+  const size_t min_count = std::max({kMinMemberCount, 2 * parity_count + 1, member_count});
   // One of two racks has a majority of any odd number.
   const size_t half_count = (min_count + 1) / 2;
   const bool has_two_halves = rack_sizes.size() == 2 && std::ranges::all_of(rack_sizes, [&](const auto& rack) {

@@ -63,11 +63,12 @@ class NodeAnchor final : public Anchor {
     return (client_.get_newest_vote() ? client_.get_newest_vote()->record : AnchorRecord()).get_value();
   }
 
-  Result<AnchorVersion> force_create(std::string_view content, const CallContext& context) override {
+  Result<AnchorVersion> force_create(const AnchorVersion& survivor, std::string_view content,
+                                     const CallContext& context) override {
     TRY(check_anchor_size(content));
     auto ownership = TRY(mutex_.lock(context));
     const TimedMutexLock lock(mutex_, std::move(ownership));
-    return membership_.replace_anchor(content, context);
+    return membership_.replace_anchor(survivor, content, context);
   }
 
   Result<AnchorHealth> check_health(const CallContext& context) override {

@@ -1,9 +1,22 @@
 #include "store/anchor/paxos_state.h"
 
+#include "base/hash.h"
+
 namespace sparsefs::store {
 
 VotePointer make_founding_vote(const AnchorMember& founder) {
   return std::make_shared<const Vote>(Vote{.configuration = {1, founder.id, 0}, .members = {founder}});
+}
+
+VotePointer make_replacing_vote(const Vote& survivor, AnchorMembers members, std::string_view content) {
+  format::ByteEncoder encoder;
+  survivor.record.encode(encoder);
+  encoder.write_string(content);
+  for (const AnchorMember& member : members) encoder.write_fixed(member.id);
+  const uint64_t origin = std::hash<Hash>()(compute_hash({encoder.get_bytes()})) | 1;
+  return std::make_shared<const Vote>(Vote{.configuration = {survivor.configuration.generation + 1, origin, 0},
+                                           .members = std::move(members),
+                                           .record = survivor.record.make_forced_successor(origin, content)});
 }
 
 VotePointer make_initial_vote(const Vote& seal) {

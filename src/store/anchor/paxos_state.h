@@ -69,6 +69,8 @@ inline VotePosition get_position(const VotePointer& vote) { return vote ? vote->
 
 // The first vote of a new anchor. It depends only on `founder`, so concurrent creators send the same one.
 VotePointer make_founding_vote(const AnchorMember& founder);
+// The first vote of the generation after that of `survivor`. It too depends only on the arguments.
+VotePointer make_replacing_vote(const Vote& survivor, AnchorMembers members, std::string_view content);
 // The initial vote of the configuration after that of `seal`, which must be chosen.
 VotePointer make_initial_vote(const Vote& seal);
 

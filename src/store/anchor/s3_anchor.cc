@@ -104,16 +104,22 @@ class S3Anchor final : public Anchor {
 
   Result<AnchorValue> read_surviving_value(const CallContext& context) override { return read(context); }
 
-  Result<AnchorVersion> force_create(std::string_view content, const CallContext& context) override {
+  Result<AnchorVersion> force_create(const AnchorVersion& survivor, std::string_view content,
+                                     const CallContext& context) override {
     TRY(check_anchor_size(content));
     TRY(prepare_store(context));
-    const Result<StoredRecord> previous = read_record(context);
-    const AnchorRecord record = (has_error_code(previous, ErrorCode::kCorrupt) ? AnchorRecord() : TRY(previous).record)
-                                    .make_forced_successor(generate_nonzero_id(), content);
+    const Result<StoredRecord> stored = read_record(context);
+    const AnchorRecord previous = has_error_code(stored, ErrorCode::kCorrupt) ? AnchorRecord() : TRY(stored).record;
+    TRY(previous.check_survivor(survivor));
+    const AnchorRecord record = previous.make_forced_successor(generate_nonzero_id(), content);
     TRY(net::retry_while_unavailable(context, [&] {
       return bucket_->put_object(kAnchorKey, encode_object(record), /*only_if_absent=*/false, context);
     }));
     return record.get_version();
+  }
+
+  Status delete_old_values(const CallContext& context) override {
+    return bucket_->delete_replaced_versions(kAnchorKey, context);
   }
 
   // Redundancy is the S3 service's responsibility.

@@ -5,6 +5,7 @@
 #include <aws/s3/S3Client.h>
 #include <aws/s3/model/DeleteObjectsRequest.h>
 #include <aws/s3/model/GetObjectRequest.h>
+#include <aws/s3/model/ListObjectVersionsRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
 #include <aws/s3/model/PutObjectRequest.h>
 
@@ -149,8 +150,37 @@ class SdkBucket : public S3Bucket {
                                      const CallContext& context) override {
     model::PutObjectRequest request;
     etag.empty() ? request.SetIfNoneMatch("*") : request.SetIfMatch(etag);
-    const model::PutObjectResult reply = TRY(send_put(request, key, body, context));
-    return reply.GetChecksumCRC32C().empty() ? std::string() : reply.GetETag();
+    const Result<model::PutObjectResult> reply = send_put(request, key, body, context);
+    // A refusal may be for the number of versions that earlier processes have left.
+    if (reply ? !reply->GetVersionId().empty() : reply.error().code != ErrorCode::kExists) ++replacement_count_;
+    if (!reply) return std::unexpected(reply.error());
+    return reply->GetChecksumCRC32C().empty() ? std::string() : reply->GetETag();
+  }
+
+  Status delete_replaced_versions(const std::string& key, const CallContext& context) override {
+    constexpr uint32_t kMinReplacementCount = 16;
+    if (replacement_count_ < kMinReplacementCount) return {};
+    replacement_count_ = 0;
+    model::ListObjectVersionsRequest request;
+    request.WithBucket(bucket_).WithPrefix(key_prefix_ + key).WithMaxKeys(kMaxDeleteCount);
+    const auto reply =
+        TRY(send_request("ListObjectVersions", key, context, [&] { return client_.ListObjectVersions(request); }));
+    model::Delete deletion;
+    std::set<std::string> replaced_keys;  // Of each key, the newest version is listed first.
+    for (const model::ObjectVersion& version : reply.GetVersions()) {
+      const bool is_newest = replaced_keys.insert(version.GetKey()).second || version.GetIsLatest();
+      // A put replaces the version "null" in place while versioning is suspended.
+      if (is_newest || version.GetKey() != request.GetPrefix() || version.GetVersionId().empty() ||
+          version.GetVersionId() == "null") {
+        continue;
+      }
+      deletion.AddObjects(model::ObjectIdentifier().WithKey(version.GetKey()).WithVersionId(version.GetVersionId()));
+    }
+    if (deletion.GetObjects().empty()) return {};
+    const auto errors = TRY(send_deletion(std::move(deletion), key, context)).GetErrors();
+    if (errors.empty()) return {};
+    return make_error(ErrorCode::kIo, "S3 DeleteObjects failed for old versions of {}: {}: {}", key,
+                      errors.front().GetCode(), errors.front().GetMessage());
   }
 
   Result<Buffer> get_object(const std::string& key, ByteRange range, const CallContext& context) override {
@@ -187,15 +217,8 @@ class SdkBucket : public S3Bucket {
   Status delete_objects(std::vector<std::string>& keys, const CallContext& context) override {
     CHECK(!keys.empty() && keys.size() <= kMaxDeleteCount);
     model::Delete deletion;
-    deletion.SetQuiet(true);
     for (const std::string& key : keys) deletion.AddObjects(model::ObjectIdentifier().WithKey(key_prefix_ + key));
-    model::DeleteObjectsRequest request;
-    request.WithBucket(bucket_).WithDelete(std::move(deletion));
-    // The SDK sends a CRC, but many S3-compatible servers require this header.
-    request.SetAdditionalCustomHeaderValue(
-        "content-md5", HashingUtils::Base64Encode(HashingUtils::CalculateMD5(request.SerializePayload())));
-    const auto reply =
-        TRY(send_request("DeleteObjects", keys.front(), context, [&] { return client_.DeleteObjects(request); }));
+    const auto reply = TRY(send_deletion(std::move(deletion), keys.front(), context));
     // A 200 reply lists the keys that were not deleted.
     const auto& errors = reply.GetErrors();
     if (errors.empty()) return {};
@@ -213,6 +236,17 @@ class SdkBucket : public S3Bucket {
 
  private:
   enum class AccessState { kUntested, kAccepted, kRejected };
+
+  Result<model::DeleteObjectsResult> send_deletion(model::Delete deletion, const std::string& first_key,
+                                                   const CallContext& context) {
+    deletion.SetQuiet(true);
+    model::DeleteObjectsRequest request;
+    request.WithBucket(bucket_).WithDelete(std::move(deletion));
+    // The SDK sends a CRC, but many S3-compatible servers require this header.
+    request.SetAdditionalCustomHeaderValue(
+        "content-md5", HashingUtils::Base64Encode(HashingUtils::CalculateMD5(request.SerializePayload())));
+    return send_request("DeleteObjects", first_key, context, [&] { return client_.DeleteObjects(request); });
+  }
 
   // `request` has only its conditions.
   Result<model::PutObjectResult> send_put(model::PutObjectRequest& request, const std::string& key, const Buffer& body,
@@ -307,6 +341,7 @@ class SdkBucket : public S3Bucket {
   const std::string key_prefix_;
   const std::shared_ptr<ReloadableCredentials> credentials_;
   const Aws::S3::S3Client client_;
+  std::atomic<uint32_t> replacement_count_ = 0;  // Since the last listing of versions.
   std::atomic<AccessState> access_state_ = AccessState::kUntested;
   prometheus::Counter& throttled_requests_ = get_counter("s3_throttled_requests", "S3 replies with status 503 or 429");
 };

@@ -41,6 +41,9 @@ class S3Bucket {
   // does not prove the put.
   virtual Result<std::string> replace_object(const std::string& key, const Buffer& body, const std::string& etag,
                                              const CallContext& context) = 0;
+  // In a bucket with versioning, each replace_object() leaves a version, and servers slow down or refuse more. This
+  // deletes up to kMaxDeleteCount noncurrent ones. It makes no request until enough calls may have left one, or failed.
+  virtual Status delete_replaced_versions(const std::string& /*key*/, const CallContext& /*context*/) { return {}; }
   // Returns the first `max_size` bytes.
   virtual Result<TaggedObject> get_tagged_object(const std::string& key, uint64_t max_size,
                                                  const CallContext& context) = 0;

@@ -93,6 +93,7 @@ def test_flush_that_composes_for_longer_than_the_timeout_succeeds(start_cluster)
 def test_close_outlasts_only_a_brief_denial(start_s3_cluster, proxy, is_brief):
     """For 8 s, both cases look the same to the mount."""
     cluster = start_s3_cluster()
+    (cluster.mounts[0] / "file").touch()  # The creation would wait for the bucket too.
     proxy.intercept = lambda request: (403, format_error_document("AccessDenied"))
     save = BackgroundCall(subprocess.run, ["cp", __file__, cluster.mounts[0] / "file"])
     try:

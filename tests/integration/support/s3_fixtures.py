@@ -40,6 +40,10 @@ def start_s3_cluster(start_cluster, minio, prefix, proxy):
     return start
 
 
+def is_anchor_put(request):
+    return request.method == "PUT" and request.target.endswith("/anchor")
+
+
 def copy_prefix(minio, source, target):
     for key in minio.list_objects(f"{source}/"):
         minio.send_request("PUT", target + key.removeprefix(source), minio.send_request("GET", key))

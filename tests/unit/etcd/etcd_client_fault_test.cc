@@ -68,16 +68,21 @@ TEST_F(EtcdClientFaultTest, RecordsHaveAChecksumFromFormatVersion3) {
   EXPECT_ERROR(client.execute({.on_success = {Put{"sparsefs/other"}, Get{kKey}}}, context), kUnavailable);
 }
 
-TEST_F(EtcdClientFaultTest, UpdateAtTheQuotaHasAnUnknownOutcome) {
+TEST_F(EtcdClientFaultTest, UpdateAtTheQuotaGivesNoSpaceOnlyIfItHasNotApplied) {
+  std::string value;
+  size_t attempt_count = 0;
   // etcd does not count the size of a nested put, so one is refused only once the database is full.
   wait_until([&] {
-    const auto result =
-        client.execute({.on_success = {Put{kKey, std::string(kMiB, 'v')}}}, make_context(std::chrono::seconds(3)));
-    if (result) return false;
-    // A slow put that reaches its deadline has an unknown outcome too, but does not end the test.
+    value = std::to_string(++attempt_count) + std::string(kMiB, 'v');
+    const auto result = client.execute({.on_success = {Put{kKey, value}}}, make_context(std::chrono::seconds(3)));
+    if (result || result.error().code == ErrorCode::kNoSpace) return !result;
+    // A slow put that reaches its deadline has an unknown outcome, and does not end the test.
     EXPECT_EQ(result.error().code, ErrorCode::kUnavailable) << result.error().message;
-    return result.error().message.contains("has reached meta_node.quota");
+    return false;
   });
+  EXPECT_FALSE(unwrap(client.get(kKey, context)).value_or(KeyValue()).value == value);
+  EXPECT_TRUE(client.execute({.on_success = {Delete{kKey}}, .ignores_quota = true}, context));
+  EXPECT_FALSE(unwrap(client.get(kKey, context)));
 }
 
 }  // namespace

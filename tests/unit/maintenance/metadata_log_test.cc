@@ -70,7 +70,7 @@ class MetadataLogTest : public testing::Test {
 
   Result<metadata::RootSnapshot> take_protected_snapshot() {
     metadata::RootSnapshot snapshot = TRY(metadata::read_root_snapshot(etcd, context));
-    TRY(protect_log(writer, writer.confirm_record({snapshot.sequence, snapshot.record_id}, context), snapshot,
+    TRY(protect_log(writer, {writer.confirm_record({snapshot.sequence, snapshot.record_id}, context)}, snapshot,
                     contexts));
     return snapshot;
   }
@@ -212,7 +212,7 @@ TEST_F(MetadataLogTest, OutdatedCopyOfTheAnchorIsReplacedFromEtcd) {
   LogWriter moved_writer({etcd, store, copy});
   unwrap(moved_writer.confirm_record(put_key(etcd, "after the move"), context));
   unwrap(write_checkpoint(moved_writer, options, contexts));
-  unwrap(anchor.force_create(unwrap(copy.read(context)).content, context));
+  unwrap(anchor.force_create(unwrap(anchor.read(context)).version, unwrap(copy.read(context)).content, context));
   EXPECT_EQ(replay_keys(), read_etcd_keys(etcd));
 }
 
@@ -274,6 +274,21 @@ TEST_F(MetadataLogTest, ComparisonNamesALostKeyAndNoCheckpointHidesIt) {
   unwrap(write_checkpoint(writer, options, contexts));
   EXPECT_ERROR(take_protected_snapshot(), kCorrupt);
   EXPECT_TRUE(unwrap(read_log_comparison(etcd, context))->mismatch.contains("etcd lacks key \"sparsefs/test/lost\""));
+}
+
+TEST_F(MetadataLogTest, CheckpointDuringTheScanOfACollectionDoesNotRepeatIt) {
+  SnapshotConfirmation confirmation;
+  const auto confirm_and_store_checkpoint = [&](const metadata::RootSnapshot& started) {
+    confirmation.status = writer.confirm_record({started.sequence, started.record_id}, context);
+    confirmation.state = unwrap(writer.reload_state(context));
+    put_key(etcd, "later");
+    unwrap(write_checkpoint(writer, options, contexts));
+  };
+  metadata::RootSnapshot snapshot = unwrap(metadata::read_root_snapshot(etcd, context, confirm_and_store_checkpoint));
+  unwrap(protect_log(writer, confirmation, snapshot, contexts));
+  EXPECT_EQ(unwrap(read_log_comparison(etcd, context))->mismatch, "");
+  sweep_store(snapshot);
+  EXPECT_EQ(replay_keys(), read_etcd_keys(etcd));
 }
 
 TEST_F(MetadataLogTest, LostCheckpointIsTakenAgainFromEtcd) {

@@ -97,6 +97,17 @@ TEST_F(MemberSelectionTest, GivesEachOfTwoRacksHalfAndLeavesADownOneSoon) {
   EXPECT_EQ(update_members(), "abcefg");
 }
 
+TEST_F(MemberSelectionTest, ReturnsToTwoHalvesAfterADrainIsUndone) {
+  add_nodes("11122222");
+  const std::vector<MemberCandidate> all_active = candidates;
+  EXPECT_EQ(update_members(), "abcdef");
+  candidates.erase(candidates.begin());
+  EXPECT_EQ(update_members(), "bcdef");
+  candidates = all_active;
+  EXPECT_EQ(update_members(), "abcdef");
+  EXPECT_TRUE(can_survive_rack_loss(members));
+}
+
 TEST_F(MemberSelectionTest, ShrinksOnlyIfThatToleratesMoreFailures) {
   add_nodes("-----");
   update_members();

@@ -118,7 +118,7 @@ TEST_F(S3AnchorTest, ForcedCreationReplacesACorruptObject) {
   server.objects.at("anchor").body.span().back() ^= 1;
   EXPECT_ERROR(anchor->read(context), kCorrupt);
   EXPECT_ERROR(open_anchor()->create("again", context), kCorrupt);
-  const AnchorVersion version = unwrap(anchor->force_create("forced", context));
+  const AnchorVersion version = unwrap(anchor->force_create({}, "forced", context));
   unwrap(anchor->compare_and_swap(version, "next", context));
   EXPECT_EQ(unwrap(anchor->read(context)).content, "next");
 }

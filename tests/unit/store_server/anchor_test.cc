@@ -308,8 +308,10 @@ TEST_F(AnchorTest, ForcedCreationReplacesALostMajority) {
   stop_node(1);
   EXPECT_ERROR(open_anchor()->create("", context.with_timeout(300ms)), kUnavailable);
   EXPECT_EQ(unwrap(open_anchor()->read_surviving_value(context)).content, "survivor");
-  const store::AnchorVersion forced_version = unwrap(recovery->force_create("forced", context));
+  EXPECT_ERROR(recovery->force_create({version.number - 1, version.tag}, "from an older survivor", context), kConflict);
+  const store::AnchorVersion forced_version = unwrap(recovery->force_create(version, "forced", context));
   EXPECT_GT(forced_version.number, version.number + 1);
+  EXPECT_ERROR(open_anchor()->force_create(version, "forced again", context), kConflict);
 
   start_node(0);
   start_node(1);
