@@ -107,6 +107,7 @@ def test_down_does_not_signal_a_reused_pid(start_cluster):
 
 def test_down_reports_writes_that_it_could_not_commit(start_cluster):
     cluster = start_cluster(**SMALL, mounts=1, config={"mount.shutdown_timeout": "1s"})
+    (cluster.mounts[0] / "file").touch()  # The creation needs the store.
     cluster.kill("store-0")
     script = "import sys; file = open(sys.argv[1], 'wb', 0); file.write(b'x'); print('written'); sys.stdin.read()"
     command = [sys.executable, "-uc", script, cluster.mounts[0] / "file"]
