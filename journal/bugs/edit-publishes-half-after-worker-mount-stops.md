@@ -10,7 +10,7 @@
 **Failed attempt.** Comparing the clone's head with that in the pin marked nothing, because most pins store no head. The pin's revision is compared.
 
 **Cost.** A pin does not say whether its host writes, so a clone that a fenced host only read must be written again too. In an outage of etcd,
-such a stop takes up to 30 s longer. If etcd returns only in the 2 s after that, the pin is released with no record.
+such a stop takes up to 2 s longer, and keeps its pins.
 
 **Tests.** `test_stop_of_the_mount_of_a_worker_fails_the_edit`, `test_stop_of_the_mount_of_a_rank_fails_the_merge_until_its_clone_is_written_again`
 and `test_fencing_of_a_rank_fails_the_merge_unless_its_clone_was_written_again`.

@@ -23,8 +23,11 @@ def _is_path_of(path: str, descriptor: int) -> bool:
     return False
 
 
-def _read_directory_path(directory: int) -> Path:
+def _read_directory_path(directory: int, opened_path: Path) -> Path:
     """After another host's rename, the kernel has the old path of an open directory until the mount locates it."""
+    with contextlib.suppress(OSError):
+        if _is_path_of(path := os.path.realpath(opened_path), directory):
+            return Path(path)
     location_count = 0
     while not _is_path_of(path := os.readlink(f"/proc/self/fd/{directory}"), directory):
         if location_count == _MAX_LOCATION_COUNT:
@@ -42,13 +45,14 @@ def open_parent(path: StrPath) -> Iterator[tuple[int, Path]]:
     Refuses a mount point, because the mount would change what that covers.
     """
     remaining = Path(os.fsdecode(path))
-    parent = None
+    parent, parent_path = None, Path()
     with contextlib.ExitStack() as stack:
         for _ in range(_MAX_SYMLINK_COUNT):
             if remaining.name in ("", ".."):
                 with open_handle(remaining, os.O_PATH, directory=parent) as directory:
-                    remaining = _read_directory_path(directory)
+                    remaining = _read_directory_path(directory, parent_path / remaining)
             parent = stack.enter_context(open_handle(remaining.parent, os.O_PATH | os.O_DIRECTORY, directory=parent))
+            parent_path /= remaining.parent
             with (
                 contextlib.suppress(FileNotFoundError),
                 open_handle(remaining.name or ".", os.O_PATH | os.O_NOFOLLOW, directory=parent) as entry,
@@ -58,7 +62,7 @@ def open_parent(path: StrPath) -> Iterator[tuple[int, Path]]:
                     continue
                 if not remaining.name or read_mount_id(entry) != read_mount_id(parent):
                     raise OSError(errno.EINVAL, "Is a mount point, and an edit needs its parent", os.fsdecode(path))
-            yield parent, _read_directory_path(parent) / remaining.name
+            yield parent, _read_directory_path(parent, parent_path) / remaining.name
             return
     raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), os.fsdecode(path))
 

@@ -29,12 +29,18 @@ Result<std::filesystem::path> read_link(int directory, const std::string& name) 
 }
 
 // After another host's rename, the kernel has the old path of an open directory until the mount locates it.
-Result<std::filesystem::path> read_directory_path(const File& directory) {
+Result<std::filesystem::path> read_directory_path(const File& directory, const std::filesystem::path& opened_path) {
   const struct stat expected = TRY(read_attributes(directory));
+  const auto is_expected = [&](const Result<struct stat>& found) {
+    return found && found->st_dev == expected.st_dev && found->st_ino == expected.st_ino;
+  };
+  std::error_code error;
+  std::filesystem::path path = canonical(opened_path, error);
+  if (!error && is_expected(File::open(path, O_PATH).and_then(read_attributes))) return path;
   for (int count = 0;; ++count) {
-    std::filesystem::path path = TRY(read_link(AT_FDCWD, std::format("/proc/self/fd/{}", directory.descriptor())));
+    path = TRY(read_link(AT_FDCWD, std::format("/proc/self/fd/{}", directory.descriptor())));
     const auto found = File::open(path, O_PATH).and_then(read_attributes);
-    if (found && found->st_dev == expected.st_dev && found->st_ino == expected.st_ino) return path;
+    if (is_expected(found)) return path;
     if (count == kMaxLocationCount) {
       TRY(found);
       return make_error(ErrorCode::kConflict, "another directory now has the path {}", path.string());
@@ -55,17 +61,19 @@ Result<File> open_relative(const File& directory, const std::filesystem::path& p
 
 Result<ResolvedPath> resolve_path(std::filesystem::path path) {
   File parent;
+  std::filesystem::path parent_path = ".";
   for (int count = 0; count < kMaxSymlinkCount; ++count) {
     if (!path.has_filename()) path = path.parent_path();
     if (path.filename() == "." || path.filename() == "..") {
-      path = TRY(read_directory_path(TRY(open_relative(parent, path, O_PATH))));
+      path = TRY(read_directory_path(TRY(open_relative(parent, path, O_PATH)), parent_path / path));
     }
     if (!path.has_filename()) return make_error(ErrorCode::kInvalidArgument, "'{}' names no entry", path.string());
     parent = TRY(open_relative(parent, path.has_parent_path() ? path.parent_path() : ".", O_PATH | O_DIRECTORY));
+    parent_path /= path.parent_path();
     Result<File> found = open_relative(parent, path.filename(), O_PATH | O_NOFOLLOW);
     File entry = has_error_code(found, ErrorCode::kNotFound) ? File() : TRY(std::move(found));
     if (entry.descriptor() < 0 || !S_ISLNK(TRY(read_attributes(entry)).st_mode)) {
-      path = TRY(read_directory_path(parent)) / path.filename();
+      path = TRY(read_directory_path(parent, parent_path)) / path.filename();
       return ResolvedPath{std::move(parent), std::move(entry), path};
     }
     path = TRY(read_link(entry.descriptor(), ""));

@@ -80,9 +80,9 @@ Result<std::unique_ptr<KernelSession>> resume_or_mount(Server& server, const std
   return KernelSession::mount(server, mountpoint);
 }
 
-Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer& transfer, const MountOptions& options,
-                      const File& directory_lock, bool is_takeover, const std::function<void()>& on_ready,
-                      const std::stop_token& stop_token) {
+Status serve_requests(Server& server, KernelSession& session, metadata::TransferableSession& metadata_session,
+                      vfs::StateTransfer& transfer, const MountOptions& options, const File& directory_lock,
+                      bool is_takeover, const std::function<void()>& on_ready, const std::stop_token& stop_token) {
   std::stop_source wake_source;
   const auto wake = [&] { wake_source.request_stop(); };
   const std::stop_callback on_stop(stop_token, wake);
@@ -105,7 +105,11 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
   // The stop of the filesystem refuses writeback without a record of the loss.
   server.recovery_table.mark_discard_log_incomplete();
   discards.set_log_failure_callback({});  // `discards` outlives `server`.
-  TRY(server.filesystem.shut_down(!server.disconnect_source.stop_requested()));
+  const auto keep_pins = [&] {
+    spdlog::warn("this host's pins stay until it is fenced: it cannot record the lost writes of an edit");
+    metadata_session.suspend();
+  };
+  TRY(server.filesystem.shut_down(!server.disconnect_source.stop_requested(), keep_pins));
   return started;
 }
 
@@ -203,8 +207,8 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
     spdlog::warn("cannot record the filesystem's identity: {}", status.error().message);
   }
   cluster_locks.start();
-  return serve_requests(server, *kernel_session, transfer, options, directory_lock, takeover.has_value(), on_ready,
-                        stop_token);
+  return serve_requests(server, *kernel_session, *session, transfer, options, directory_lock, takeover.has_value(),
+                        on_ready, stop_token);
 }
 
 }  // namespace sparsefs::fuse

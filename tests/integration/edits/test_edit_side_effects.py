@@ -49,7 +49,6 @@ def test_log_marks_a_replacing_commit_after_two_directory_edits(testbed):
 
 
 @requires_root
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the command reads the parent's path from /proc")
 def test_edit_command_works_without_proc(testbed):
     path = testbed.local / "model"
     path.write_bytes(b"old")

@@ -11,7 +11,16 @@ import pytest
 
 import sparsefs
 from harness.cluster import wait_until
-from support.edits import PausedEdit, is_publication, read_tree, run_before_update, run_edit, write_at, write_tree
+from support.edits import (
+    PausedEdit,
+    is_publication,
+    list_written_keys,
+    read_tree,
+    run_before_update,
+    run_edit,
+    write_at,
+    write_tree,
+)
 from support.file_model import MIB, TIMEOUT_SECONDS, expect_errno, get_errno
 from support.interceptors import use_intercepted_mount
 from support.jobs import Job
@@ -20,13 +29,34 @@ FENCING_CONFIG = {"maintenance.interval": "200ms", "maintenance.fence_timeout": 
 MAP_AND_STORE = "mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); mapping[:4] = b'half'"
 
 
+def stop_local_mount(testbed):
+    """It stays down, because after a restart it would report the loss in another way too."""
+    testbed.is_cluster_reusable = False
+    testbed.cluster.kill(testbed.local.name, signal.SIGTERM)
+
+
 def test_stop_of_the_mount_of_a_worker_fails_the_edit(testbed):
     base = testbed.publish_file(size=MIB)
     testbed.use_private_mount()
     edit = PausedEdit(testbed, testbed.remote / "model")
     Job(testbed, edit.get_path_on(testbed.remote, testbed.local)).run_statements(MAP_AND_STORE)
-    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    stop_local_mount(testbed)
     assert edit.finish() == 1 and "stopped while it had it open" in edit.error
+    testbed.assert_history(base)
+
+
+def test_stopping_mount_that_cannot_record_a_lost_write_keeps_its_pin(testbed):
+    base = testbed.publish_file(size=MIB)
+    interceptor = use_intercepted_mount(testbed)
+    edit = PausedEdit(testbed, testbed.remote / "model")
+    Job(testbed, edit.get_path_on(testbed.remote, testbed.local)).run_statements(MAP_AND_STORE)
+
+    def drop_attribute_update(body, forward):
+        return None if any(key.endswith(b"/attributes") for key in list_written_keys(body)) else forward()
+
+    with interceptor.use_rule(drop_attribute_update):
+        stop_local_mount(testbed)
+    assert edit.finish() == 1 and "open or has crashed" in edit.error
     testbed.assert_history(base)
 
 
@@ -37,7 +67,7 @@ def test_stop_of_the_mount_of_a_rank_fails_the_merge_until_its_clone_is_written_
     sparsefs.clone(target, clone)
     testbed.cluster.run("policy", "set", testbed.remote.directory, "commit=always")
     Job(testbed, "part").run_statements(MAP_AND_STORE)
-    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    stop_local_mount(testbed)
     with expect_errno(errno.EIO):
         sparsefs.merge(target, [clone])
     write_at(clone, 0, b"complete")
