@@ -11,7 +11,11 @@ as if the two were on different hosts. No call failed.
 superseded node if the open has no lookup. `InodeTable::open_node` makes it current again only if the current node has no open file.
 Otherwise it creates a second `OpenFile` for the same inode, with its own base and unsynced writes.
 
-**Open.** Bind-mount the directory.
+**Partial fix.** Two kernel inodes cannot share an open file, because each has its own page cache and inode lock. So a writable open of the superseded one gives `ESTALE`
+while the current one has a writer or changes. Otherwise it becomes the current one, and later writers by name join it.
 
-**Test.** `test_bind_mount_shares_the_open_file_of_its_host_after_a_mapping_has_ended` in
-`tests/integration/semantics/test_file_bind_mounts.py`, an expected failure.
+**Open.** That error, and a reader on one side still misses the other side's writes until it reopens the file after their commit. While the mapping lives, a writer through the
+bind mount works on the old revision. Bind-mount the directory.
+
+**Tests.** `test_writer_through_a_superseded_bind_mount_is_refused_beside_one_by_name` and `test_writer_by_name_joins_one_through_a_superseded_bind_mount`.
+`test_bind_mount_shares_the_open_file_of_its_host_after_a_mapping_has_ended` is an expected failure.

@@ -1,5 +1,7 @@
 #include "vfs/inode/file_opener.h"
 
+#include <thread>
+
 #include "base/metrics.h"
 #include "vfs/flush/policy_rules.h"
 #include "vfs/inode/handle.h"
@@ -29,6 +31,19 @@ bool may_have_changes(KernelInode& node, overlay::OpenFile* file) {
   return (file != nullptr && file->get_state().is_dirty) || node.get_handles().has_handle([](const FileHandle& handle) {
     return handle.is_mappable() && handle.has_read_pages();
   });
+}
+
+// Whether another node of the file keeps a writer or changes for `timeout`, which covers a pending RELEASE.
+bool has_writer_elsewhere(InodeTable& inodes, KernelInode& node, Duration timeout) {
+  constexpr Duration kPollInterval{1};
+  const auto is_writable = [](const FileHandle& handle) { return is_open_for_writing(handle.get_open_flags()); };
+  for (const Deadline deadline = make_deadline(timeout); true; std::this_thread::sleep_for(kPollInterval)) {
+    const KernelInodePointer current = inodes.find_open_node(inodes.get_inode(node).id);
+    if (!current || current.get() == &node) return false;
+    if (!current->get_handles().has_handle(is_writable) && !may_have_changes(*current, inodes.get_file(*current).get()))
+      return false;
+    if (SteadyClock::now() >= deadline) return true;
+  }
 }
 
 }  // namespace
@@ -145,6 +160,11 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
     inodes_.get_names().unbind_node(*node);
     return request_retry("the file was removed");
   }
+  // Two nodes cannot share an open file, so the commits of each would drop the other's.
+  const bool is_unnamed_writer =
+      has_no_name && is_open_for_writing(open_flags) && !has_open_visibility(inodes_.get_inode(*node).policy);
+  if (is_unnamed_writer && has_writer_elsewhere(inodes_, *node, options_.release_timeout))
+    return make_error(ErrorCode::kStale, "the file has a writer in another kernel inode");
   if (!lookup) wait_for_pending_release(*node, context);
 
   OpenedNode opened{node};
@@ -181,6 +201,7 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
     inodes_.remove_reference(*node);
     return make_error(ErrorCode::kStale, "the file was replaced, and can only be read");
   }
+  if (is_unnamed_writer && inodes_.find_open_node(state.inode.id)) inodes_.get_locks().make_written_node_current(node);
   if (is_open_for_writing(open_flags)) record_writer(*node, caller, lookup && lookup->is_removed);
   inodes_.get_names().record_open(*node, lookup ? std::optional(lookup->name) : std::nullopt, get_name_use(open_flags),
                                   lookup && lookup->is_removed ? std::optional(lookup->replacement_id) : std::nullopt);
