@@ -11,8 +11,7 @@ outer description is freed at the close, and the next open gets its address.
 **Fix.** The outer RELEASE gives the handle's locks an owner that no caller has. That request is asynchronous, so a lock request does the same first if it
 finds its own owner on a `flock` of another handle, or on a record lock that has outlived its process's close.
 
-**Mistake.** The first version kept that fact for the whole handle. A model that tested it showed that a POSIX lock beside an OFD lock then blocked its own process
-(`test_posix_lock_keeps_its_owner_beside_an_ofd_lock_of_its_description`). It is now kept for one owner.
+**Mistake.** The first version [took a POSIX lock for an OFD lock](posix-lock-beside-ofd-lock-loses-its-owner.md).
 
 **What stays.** No request tells an OFD lock from a POSIX lock. For a process that the mount's `/proc` does not show, an OFD request can therefore still
 overtake the RELEASE. It would have to finish a lookup in etcd and an open first.

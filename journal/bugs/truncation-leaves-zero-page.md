@@ -10,4 +10,4 @@
 
 **Cost.** None without such a read.
 
-**Tests.** `OnlyAReadAfterAShrinkLeavesAPageBeyondTheSize`, and `test_rewrite_replaces_the_page_of_a_reader_that_the_truncation_overtook`, which can fail only on older kernels.
+**Tests.** `OnlyAReadAfterAShrinkLeavesAPageBeyondTheSize`, and `test_rewrite_replaces_the_page_of_a_reader_that_the_truncation_overtook`, which fails without the fix only on older kernels. It did on 6.12.124.

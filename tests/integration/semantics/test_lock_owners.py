@@ -49,18 +49,6 @@ def test_posix_lock_keeps_its_owner_after_a_child_has_closed_its_descriptor(test
     assert try_lock(fcntl.lockf, testbed.open_file(testbed.remote / "model").descriptor)
 
 
-def test_posix_lock_keeps_its_owner_beside_an_ofd_lock_of_its_description(testbed):
-    first_file, _ = testbed.open_base_file(size=MIB)
-    second_file = testbed.open_file(first_file.path)
-    lock_description(first_file.descriptor, fcntl.LOCK_EX, 0, 1)
-    first_file.close_duplicate()
-    fcntl.lockf(first_file.descriptor, fcntl.LOCK_EX, 1, 10)
-    assert try_lock(fcntl.lockf, second_file.descriptor, fcntl.LOCK_EX, 1, 10)
-    fcntl.lockf(first_file.descriptor, fcntl.LOCK_UN, 1, 10)
-    lock_description(first_file.descriptor, fcntl.LOCK_UN, 0, 1)
-    assert try_lock(fcntl.lockf, testbed.open_file(testbed.remote / "model").descriptor, fcntl.LOCK_EX, 1, 10)
-
-
 def test_refused_lock_keeps_the_rows_of_a_logger(testbed):
     testbed.cluster.run("policy", "set", testbed.local.directory, "conflict=append")
     append_flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND

@@ -2,8 +2,6 @@
 
 import fcntl
 
-import pytest
-
 from support.file_model import MIB
 from support.locks import lock_description, try_lock
 
@@ -11,7 +9,6 @@ OFD_RANGE = (0, 1)  # Start and length.
 POSIX_RANGE = (1, 10)  # Length and start.
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/posix-lock-beside-ofd-lock-loses-its-owner.md")
 def test_posix_lock_keeps_its_owner_beside_an_ofd_lock(testbed):
     first_file, _ = testbed.open_base_file(size=MIB)
     second_file = testbed.open_file(first_file.path)

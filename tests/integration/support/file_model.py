@@ -27,11 +27,14 @@ PROT_READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 FALLOC_FL_KEEP_SIZE = 1
 FALLOC_FL_PUNCH_HOLE = 2
 SYNC_FILE_RANGE_WRITE = 2
-KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
+KERNEL_RELEASE = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:3])
+KERNEL_VERSION = KERNEL_RELEASE[:2]
 MAPPING_OPEN_FLAGS = os.O_RDWR | (os.O_DSYNC if KERNEL_VERSION < (6, 6) else 0)
-HAS_BACKING_MOUNT = KERNEL_VERSION > (6, 11) and os.geteuid() == 0 and "SPARSEFS_TEST_SINGLE_MOUNT" not in os.environ
+HAS_BACKING_MOUNT = (
+    KERNEL_RELEASE >= (6, 11, 6) and os.geteuid() == 0 and "SPARSEFS_TEST_SINGLE_MOUNT" not in os.environ
+)
 
-requires_backing_mount = pytest.mark.skipif(not HAS_BACKING_MOUNT, reason="FUSE passthrough needs root and Linux 6.12")
+requires_backing_mount = pytest.mark.skipif(not HAS_BACKING_MOUNT, reason="passthrough needs root and Linux 6.11.6")
 requires_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
 
 libc = ctypes.CDLL(None, use_errno=True)
