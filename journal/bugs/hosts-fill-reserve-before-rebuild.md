@@ -1,21 +1,15 @@
-# The hosts fill the rebuild reserve before the rebuild
+# The hosts filled the rebuild reserve before the rebuild
 
-A language model found this, on real processes. It is open.
+**Found by** a language model that tested release 0.5.0.
 
-## How it showed
+**Symptom.** Three seconds after one of seven nearly full nodes was killed, the others reserved nothing. A host saved 62 MiB, and repair then rebuilt no fragment.
 
-Seven nodes of 64 MiB with 4+2 had 60 MiB free and 62 MiB reserved. Three seconds after one was killed, the other six
-offered 104 MiB and reserved nothing. A host saved 62 MiB, and repair then rebuilt no fragment: all older files stayed
-degraded. Without those saves it rebuilt all of them. A restart has the same effect: the hosts took the reserve while
-the node was down, and its later death was not rebuilt.
+**Cause.** A node released its part of the reserve as soon as it was on the down list, long before its rebuild.
 
-## Cause
+**Fix.** Its last used bytes stay reserved, less what the other nodes report in their heartbeats as rebuilt. So the hosts' space does not shrink during a rebuild.
+That count alone never reached 0, because garbage is not rebuilt, and a save that had fitted before failed. So the end of the repair pass releases the rest.
+A maintenance process that starts while the node is down does not know those bytes, and reserves nothing for it.
 
-`run_node_monitor` leaves the nodes of the down list out of `compute_rebuild_reserves`, which subtracts them from the
-number of reserved nodes. The rebuild starts only after `maintenance.dead_node_timeout` and may take an hour, and
-nothing keeps its space meanwhile. The manual mentions the release, but also says that the hosts cannot fill the space
-of a rebuild. The reserve should include the bytes that are not yet rebuilt.
+**Cost.** The hosts no longer gain that space while a node is down. What is rebuilt on nodes of release 0.5.0 counts only at the end of the pass.
 
-## Test
-
-`test_hosts_leave_the_space_for_a_pending_rebuild` in `tests/integration/faults/test_store_checks.py`, a strict `xfail`.
+**Test.** `test_hosts_leave_the_space_for_a_pending_rebuild`.

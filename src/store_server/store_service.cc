@@ -320,6 +320,7 @@ Result<net::HttpBody> StoreService::answer_heartbeat(const net::HttpRequest& req
   reply.has_disk_error = !disk_.health().check_usable();
   reply.capacity_bytes = disk_capacity_;
   reply.free_bytes = disk_free_bytes_;
+  reply.rebuilt_bytes = rebuilt_bytes_;
   return net::HttpBody{store::encode_json_message(reply)};
 }
 
@@ -333,7 +334,13 @@ void StoreService::run_request(store::Operation operation, const net::HttpReques
 
 void StoreService::start_put(const net::HttpRequest& request, net::HttpResponder responder) {
   const Buffer record = store::get_received_body(request.body);
-  auto finish_put = [this, size = record.size(), responder = std::move(responder)](const Status& status) mutable {
+  // The metadata log may use the reserve too, at a higher priority.
+  const bool is_rebuild =
+      request.headers.contains(store::kUseReserveHeader) &&
+      store::get_integer_header(request.headers, store::kPriorityHeader) >= std::to_underlying(Priority::kMaintenance);
+  auto finish_put = [this, size = record.size(), is_rebuild,
+                     responder = std::move(responder)](const Status& status) mutable {
+    if (status && is_rebuild) rebuilt_bytes_ += (size + kPageSize - 1) / kPageSize * kPageSize;
     send_response(make_response(status.transform([] { return net::HttpBody(); })), size, std::move(responder));
   };
   faults_.corrupt_bytes(record.span());

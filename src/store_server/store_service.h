@@ -69,6 +69,7 @@ class StoreService {
   std::atomic<uint64_t> unreserved_capacity_ = 0;
   std::atomic<uint64_t> disk_capacity_ = 0;
   std::atomic<uint64_t> disk_free_bytes_ = 0;
+  std::atomic<uint64_t> rebuilt_bytes_ = 0;
   const std::shared_ptr<TransferMeter> meter_ = std::make_shared<TransferMeter>(get_system_clock());
   DownListRelay down_list_{get_system_clock()};
   std::string logged_disk_error_;

@@ -30,12 +30,53 @@ void set_list_gauge(const std::string& reason, size_t count) {
   get_gauge("store_listed_nodes", "Store nodes on the down list", {{"reason", reason}}).Set(count);
 }
 
-// The space that each node last reported. Thread-safe.
+struct RebuiltNodes {
+  Mutex mutex;
+  std::vector<NodeIndex> nodes GUARDED_BY(mutex);
+};
+
+RebuiltNodes& get_rebuilt_nodes() {
+  static RebuiltNodes rebuilt;
+  return rebuilt;
+}
+
+bool is_rebuilt(NodeIndex node) {
+  RebuiltNodes& rebuilt = get_rebuilt_nodes();
+  const MutexLock lock(rebuilt.mutex);
+  return std::ranges::contains(rebuilt.nodes, node);
+}
+
+// The space that each node last reported, and the bytes of the down ones that are not rebuilt yet. Thread-safe.
 class SpaceTable {
  public:
   void record_reply(NodeIndex node, const HeartbeatReply& reply) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
     if (reply.capacity_bytes > 0) spaces_[node] = {reply.capacity_bytes, reply.free_bytes};
+    // The count of a node that has restarted begins at 0.
+    uint64_t& known_bytes = rebuilt_bytes_.try_emplace(node, reply.rebuilt_bytes).first->second;
+    uint64_t new_bytes = reply.rebuilt_bytes - (reply.rebuilt_bytes >= known_bytes ? known_bytes : 0);
+    known_bytes = reply.rebuilt_bytes;
+    for (auto& [down_node, pending_bytes] : pending_bytes_) {
+      const uint64_t byte_count = std::min(pending_bytes, new_bytes);
+      pending_bytes -= byte_count;
+      new_bytes -= byte_count;
+    }
+  }
+
+  // Returns the bytes that the rebuild of `down_nodes` has yet to store, and their garbage until it ends.
+  uint64_t update_pending_bytes(std::span<const NodeIndex> down_nodes) EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    std::erase_if(pending_bytes_, [&](const auto& entry) { return !std::ranges::contains(down_nodes, entry.first); });
+    uint64_t total_bytes = 0;
+    for (const NodeIndex node : down_nodes) {
+      const auto space = spaces_.find(node);
+      if (space == spaces_.end()) continue;
+      if (is_rebuilt(node)) pending_bytes_[node] = 0;
+      const uint64_t used_bytes =
+          space->second.capacity_bytes - std::min(space->second.capacity_bytes, space->second.free_bytes);
+      total_bytes += pending_bytes_.try_emplace(node, used_bytes).first->second;
+    }
+    return total_bytes;
   }
 
   std::map<NodeIndex, NodeSpace> get_spaces_except(std::span<const NodeIndex> down_nodes) EXCLUDES(mutex_) {
@@ -48,9 +89,17 @@ class SpaceTable {
  private:
   Mutex mutex_;
   std::map<NodeIndex, NodeSpace> spaces_ GUARDED_BY(mutex_);
+  std::map<NodeIndex, uint64_t> rebuilt_bytes_ GUARDED_BY(mutex_);  // Of the last reply.
+  std::map<NodeIndex, uint64_t> pending_bytes_ GUARDED_BY(mutex_);
 };
 
 }  // namespace
+
+void set_rebuilt_nodes(std::vector<NodeIndex> nodes) {
+  RebuiltNodes& rebuilt = get_rebuilt_nodes();
+  const MutexLock lock(rebuilt.mutex);
+  rebuilt.nodes = std::move(nodes);
+}
 
 void run_node_monitor(const std::stop_token& stop_token, net::HttpClient& http, etcd::KeyValueStore& etcd,
                       ErasureScheme scheme) {
@@ -78,7 +127,8 @@ void run_node_monitor(const std::stop_token& stop_token, net::HttpClient& http, 
       is_reserve_active = activate_reserve_if_it_fits(etcd, *map, live_spaces, scheme, context).value_or(false);
     }
     std::map<NodeIndex, uint64_t> reserves;
-    if (is_reserve_active) reserves = compute_rebuild_reserves(*map, live_spaces, scheme);
+    const uint64_t pending_bytes = spaces.update_pending_bytes(list.down_nodes);
+    if (is_reserve_active) reserves = compute_rebuild_reserves(*map, live_spaces, scheme, pending_bytes);
     for (const NodeIndex node : nodes) {
       if (!policy.try_start_heartbeat(node)) continue;
       NodeRequest request{node, Operation::kHeartbeat, {body}};

@@ -67,7 +67,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, placement_version, c
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeFaults, latency_ms, bandwidth_mibps, error_rate, corrupt_rate,
                                                 drop_reply_rate, stall_puts, stall_gets, discard)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeartbeatReply, median_latency_ms, bytes_per_second, has_disk_error,
-                                                capacity_bytes, free_bytes)
+                                                capacity_bytes, free_bytes, rebuilt_bytes)
 
 template <typename Message>
 Buffer encode_json_message(const Message& message) {

@@ -6,6 +6,7 @@
 
 #include "store/cluster/cluster_maintenance.h"
 #include "store/cluster/index_comparison.h"
+#include "store/cluster/node_monitor.h"
 #include "store/cluster/repair_progress.h"
 #include "store/cluster/repair_scheduler.h"
 #include "store/cluster/reserve_activation.h"
@@ -281,6 +282,7 @@ Result<RepairResult> RepairCoordinator::run_pass(const RepairOptions& options, c
     max_spare_count = outcome.is_interrupted ? 0 : outcome.next_spare_count;
     if (outcome.is_interrupted || !is_last_scan) continue;
     rebuilt_nodes_ = snapshot.request.dead_nodes;
+    set_rebuilt_nodes(rebuilt_nodes_);
     if (!outcome.found_work && total.written_bytes == 0 && comparison.failed_nodes().empty()) {
       idle_fingerprint_ = snapshot.fingerprint;
       idle_result_ = total;

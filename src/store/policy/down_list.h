@@ -29,6 +29,7 @@ struct HeartbeatReply {
   bool has_disk_error = false;
   uint64_t capacity_bytes = 0;  // Both with the rebuild reserve. 0 is unknown.
   uint64_t free_bytes = 0;
+  uint64_t rebuilt_bytes = 0;  // That rebuilds have stored on the node since its start.
 };
 
 }  // namespace sparsefs::store

@@ -36,7 +36,7 @@ bool has_space_for_reserve(const PlacementMap& map, const std::map<NodeIndex, No
 
 std::map<NodeIndex, uint64_t> compute_rebuild_reserves(const PlacementMap& map,
                                                        const std::map<NodeIndex, NodeSpace>& spaces,
-                                                       ErasureScheme scheme) {
+                                                       ErasureScheme scheme, uint64_t pending_bytes) {
   std::map<NodeIndex, uint64_t> reserves;
   std::vector<double> capacities;
   double free_bytes = 0;
@@ -48,10 +48,10 @@ std::map<NodeIndex, uint64_t> compute_rebuild_reserves(const PlacementMap& map,
   }
   const size_t lost_count = map.count_active_nodes() - capacities.size();
   const size_t replaceable_count = count_replaceable_nodes(map, scheme);
-  if (lost_count >= replaceable_count || free_bytes == 0) return reserves;
+  if (lost_count > replaceable_count || free_bytes == 0) return reserves;
   std::ranges::sort(capacities, std::greater());
-  const double required_bytes =
-      std::ranges::fold_left(capacities | std::views::take(replaceable_count - lost_count), 0.0, std::plus());
+  const double required_bytes = std::ranges::fold_left(capacities | std::views::take(replaceable_count - lost_count),
+                                                       static_cast<double>(pending_bytes), std::plus());
   const double share = std::min(1.0, required_bytes / free_bytes);
   for (auto& [node, bytes] : reserves) bytes = std::llround(share * spaces.at(node).free_bytes);
   return reserves;

@@ -24,10 +24,11 @@ bool must_rebuild_in_rack(const PlacementMap& map, const std::string& rack, Eras
 bool has_space_for_reserve(const PlacementMap& map, const std::map<NodeIndex, NodeSpace>& spaces, ErasureScheme scheme);
 
 // Returns the reserved bytes of each active node in `spaces`. Together they equal the capacity of the largest nodes
-// that may still be lost; an active node that is not in `spaces` counts as lost already. Each node reserves the same
+// that may still be lost; an active node that is not in `spaces` counts as lost already, and adds only
+// its part of `pending_bytes`, the data that is not rebuilt yet. Each node reserves the same
 // share of its free space, so all of them refuse the hosts at the same time, however uneven they are filled.
 std::map<NodeIndex, uint64_t> compute_rebuild_reserves(const PlacementMap& map,
                                                        const std::map<NodeIndex, NodeSpace>& spaces,
-                                                       ErasureScheme scheme);
+                                                       ErasureScheme scheme, uint64_t pending_bytes = 0);
 
 }  // namespace sparsefs::store

@@ -35,13 +35,20 @@ def test_fragments_that_fsck_accepts_survive_a_restart(start_cluster):
     assert is_damage_reported or run_fsck(cluster) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hosts-fill-reserve-before-rebuild.md")
+def is_reserve_proportional(cluster):
+    """To the present free space of the nodes, which maintenance has then received."""
+    nodes = run_status(cluster)["store"]
+    ratios = [node["available_bytes"] / node["rebuild_reserve_bytes"] for node in nodes]
+    return max(ratios) - min(ratios) < 1e-5
+
+
 def test_hosts_leave_the_space_for_a_pending_rebuild(start_cluster):
     config = {"store_node.capacity": "32MiB", "mount.chunk_size": "512KiB", "mount.io_timeout": "3s"}
     config |= {"maintenance.dead_node_timeout": "1h"}
     cluster = start_cluster(stores=4, mounts=1, meta=1, backend="nodes", config=config)
     wait_until(lambda: all(node["rebuild_reserve_bytes"] for node in run_status(cluster)["store"]), "the reserve")
     publish_file(cluster.mounts[0] / "old", 20 * MIB)
+    wait_until(lambda: is_reserve_proportional(cluster), "a heartbeat after the save")
     fullest_node = max(run_status(cluster)["store"], key=lambda node: node["used_bytes"])
     cluster.kill(fullest_node["name"])
     wait_until(lambda: f"are down: {fullest_node['name']}" in cluster.read_node_log("maintenance-0"), "the down list")
