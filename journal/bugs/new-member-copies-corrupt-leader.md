@@ -1,21 +1,13 @@
-# A new etcd member copies a corrupt leader, and the intact member is discarded
+# A new etcd member copied a corrupt leader
 
-A language model found this, on real processes. It is open.
+**Found by** a language model that tested release 0.5.0.
 
-## How it showed
+**Symptom.** A bit flipped in the leader's database, and a follower's disk was replaced before the next comparison. That comparison then discarded the only intact member, and a committed file gave `ENOENT`.
 
-One bit of a directory entry's key flipped in the running leader. A follower's disk was replaced before the next
-comparison. That comparison moved the third member's intact data to `etcd.diverged`. The file then gave `ENOENT` on a
-new mount and its directory `EIO`, and `status` told the operator to check the disk of the intact member. Without the
-replacement, the leader was recopied and the file stayed readable. The recovery was not tried.
+**Cause.** A member without data receives the leader's database, and its copy counted as an independent vote.
 
-## Cause
+**Fix.** Such a member first compares the leader with the other voters, and waits while they differ and the leader has no majority. That is the documented case of two members that differ and a lost third disk, which needs a recovery.
 
-A member without data receives the leader's database file as a snapshot. `add_learner` in `member_startup.cc` does not
-compare the leader with the other voters first, and nothing verifies the checksums of a received snapshot.
-`classify_consistency` counts the copy as an independent vote. Only a member that finds a corrupt record on its own disk
-calls `has_majority_among_others`.
+**Cost.** Two hashes of the database before each join. If the corrupt member is the follower, the replacement no longer heals it.
 
-## Test
-
-`test_replacement_of_a_disk_does_not_spread_the_damage_of_the_leader` in `tests/integration/faults/test_damaged_members.py`, a strict `xfail`.
+**Test.** `test_replacement_of_a_disk_does_not_spread_the_damage_of_the_leader`.

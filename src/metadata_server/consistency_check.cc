@@ -82,6 +82,20 @@ Tally compare_with_others(size_t member_count, size_t index, const MemberCompara
   return tally;
 }
 
+// For a member whose own etcd is stopped. The result refers to both arguments.
+MemberComparator make_comparator_of_others(const MemberEnvironment& environment,
+                                           const std::vector<etcd::EtcdMember>& members) {
+  constexpr int kMaxAttemptCount = 3;
+  return [&](size_t first_index, size_t second_index) -> std::optional<bool> {
+    if (members[second_index].peer_address == environment.options.peer_address) return std::nullopt;
+    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+      if (const Result<bool> is_equal = have_same_data(environment, members[first_index], members[second_index]))
+        return *is_equal;
+    }
+    return std::nullopt;
+  };
+}
+
 }  // namespace
 
 Consistency classify_consistency(size_t member_count, size_t own_index, const MemberComparator& compare_members) {
@@ -117,19 +131,23 @@ Consistency check_consistency(const MemberEnvironment& environment) {
   return classify() == consistency ? consistency : Consistency::kUnknown;
 }
 
-bool has_majority_among_others(const MemberEnvironment& environment, std::vector<etcd::EtcdMember> members) {
-  constexpr int kMaxAttemptCount = 3;
+bool is_leader_disputed(const MemberEnvironment& environment, std::vector<etcd::EtcdMember> members,
+                        uint64_t leader_id) {
   std::erase_if(members, [](const etcd::EtcdMember& member) { return member.is_learner; });
-  const auto is_self = [&](size_t index) { return members[index].peer_address == environment.options.peer_address; };
-  const auto compare_members = [&](size_t first_index, size_t second_index) -> std::optional<bool> {
-    for (int attempt = 0; attempt < kMaxAttemptCount && !is_self(second_index); ++attempt) {
-      if (const Result<bool> is_equal = have_same_data(environment, members[first_index], members[second_index]))
-        return *is_equal;
-    }
-    return std::nullopt;
-  };
+  const size_t leader_index = std::ranges::find(members, leader_id, &etcd::EtcdMember::id) - members.begin();
+  if (leader_index == members.size()) return false;
+  const Tally tally =
+      compare_with_others(members.size(), leader_index, make_comparator_of_others(environment, members));
+  return !tally.has_majority && !tally.different_indexes.empty();
+}
+
+bool has_majority_among_others(const MemberEnvironment& environment, std::vector<etcd::EtcdMember> members) {
+  std::erase_if(members, [](const etcd::EtcdMember& member) { return member.is_learner; });
   for (size_t index = 0; index < members.size(); ++index) {
-    if (!is_self(index) && compare_with_others(members.size(), index, compare_members).has_majority) return true;
+    if (members[index].peer_address != environment.options.peer_address &&
+        compare_with_others(members.size(), index, make_comparator_of_others(environment, members)).has_majority) {
+      return true;
+    }
   }
   return false;
 }

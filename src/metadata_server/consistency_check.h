@@ -25,6 +25,11 @@ Consistency classify_consistency(size_t member_count, size_t own_index, const Me
 // Compares the running voters of etcd. A difference counts only if a second comparison gives the same result.
 Consistency check_consistency(const MemberEnvironment& environment);
 
+// Whether the leader's data differs from another voter's, and no majority of `members` has it. This member's etcd is
+// stopped.
+bool is_leader_disputed(const MemberEnvironment& environment, std::vector<etcd::EtcdMember> members,
+                        uint64_t leader_id);
+
 // Whether the voters of `members` other than this one include a majority of all voters that has the same data.
 bool has_majority_among_others(const MemberEnvironment& environment, std::vector<etcd::EtcdMember> members);
 

@@ -130,6 +130,7 @@ class MemberStartup {
     // A copy of another corrupt member would give that one a majority.
     if (std::exchange(has_corrupt_record_, false) && !has_diverged_)
       has_diverged_ = has_majority_among_others(environment_, *members);
+    if (!has_diverged_ && must_wait_for_leader_data(voter, *members)) return std::nullopt;
     const auto self = std::ranges::find(*members, options_.peer_address, &etcd::EtcdMember::peer_address);
     if (self == members->end() || self->is_learner) return TRY(add_learner(voter_address, *members, *barrier));
     // Otherwise a machine that was replaced would run under the ID of its replacement.
@@ -164,6 +165,23 @@ class MemberStartup {
     spdlog::info("{} starts from its disk beside a quorum", options_.name);
     TRY(directory_.prepare_voter({barrier->cluster_id, self->id}, barrier->term));
     return StartupPlan();
+  }
+
+  // A member that copies a corrupt leader gives that one a majority, and the intact member would be discarded.
+  bool must_wait_for_leader_data(const etcd::EtcdAdmin& voter, const std::vector<etcd::EtcdMember>& members) {
+    const bool keeps_data = state_.log.has_data() && failed_start_count_ < kMaxFailedStartCountPerDisk;
+    if (keeps_data || is_leader_checked_) return false;
+    if (environment_.clock.now() < next_leader_check_time_) return true;
+    const auto status = voter.get_status(make_context());
+    if (!status) return true;
+    is_leader_checked_ = !is_leader_disputed(environment_, members, status->leader_id);
+    if (is_leader_checked_) return false;
+    spdlog::error(
+        "{} does not copy the leader's data, which differs from another member's; see \"When members diverge\" in "
+        "docs/etcd.md",
+        options_.name);
+    next_leader_check_time_ = environment_.clock.now() + kLogInterval;
+    return true;
   }
 
   // Under its ID, the member could elect a leader of earlier voters if it were cut off before it has caught up.
@@ -370,6 +388,8 @@ class MemberStartup {
   std::vector<MemberAddress> full_stop_members_;
   uint64_t full_stop_term_ = 0;
   std::optional<uint64_t> first_barrier_term_;
+  bool is_leader_checked_ = false;
+  Deadline next_leader_check_time_;  // A comparison stops the updates of two members.
   // Since when this member has been the only one that claims a new cluster.
   std::optional<SteadyClock::time_point> claim_time_;
   MemberIdentity listed_voter_;           // At this member's address, by the running members.

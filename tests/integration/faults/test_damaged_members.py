@@ -15,6 +15,7 @@ from support.etcd_members import (
     list_metadata_problems,
     replace_disk,
 )
+from support.file_model import BackgroundCall
 
 DATABASE_PATH = "etcd/member/snap/db"
 MARKER = b"original value"
@@ -68,7 +69,6 @@ def test_status_does_not_report_the_divergence_of_a_removed_member(start_members
     assert not is_divergence_reported()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/new-member-copies-corrupt-leader.md")
 def test_replacement_of_a_disk_does_not_spread_the_damage_of_the_leader(start_members):
     """Two corrupt members would outvote the intact one in the next comparison."""
     cluster, etcd = start_members(snapshot_count=20)
@@ -81,6 +81,11 @@ def test_replacement_of_a_disk_does_not_spread_the_damage_of_the_leader(start_me
     overwrite_marker(get_data_directory(cluster, leader) / DATABASE_PATH)
     cluster.kill(replaced)
     replace_disk(cluster, replaced)
-    cluster.restart(replaced)
-    reply = etcd.call_until_success(replaced, "kv/range", key=encode(b"test/20"))
+    start = BackgroundCall(lambda: cluster.run_cluster_command("restart", replaced, check=False))
+    wait_until(lambda: start.done() or "does not copy the leader" in cluster.read_node_log(replaced), "its decision")
+    assert not (get_data_directory(cluster, replaced) / DATABASE_PATH).exists()
+    cluster.kill(replaced)
+    start.result()
+    intact = next(name for name in MEMBERS if name not in (leader, replaced))
+    reply = etcd.call_until_success(intact, "kv/range", key=encode(b"test/20"), serializable=True)
     assert decode(reply["kvs"][0]["value"]) == MARKER
