@@ -6,4 +6,8 @@
 
 **Cause.** A log writer took the seal for a log that has left this etcd, which is a permanent error.
 
-**Open. Test.** `test_save_waits_for_a_rollback_that_fails`.
+**Fix.** If etcd still has the last record of the sealed log, the error is transient, and the commit waits for `mount.io_timeout`.
+
+**Cost.** After a killed restore, a commit fails only at that timeout.
+
+**Test.** `test_save_waits_for_the_outcome_of_a_rollback`.

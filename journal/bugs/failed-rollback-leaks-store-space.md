@@ -6,4 +6,6 @@
 
 **Cause.** They had an upload ID just below the offset of the new generation. The cluster kept its old, far lower sequences, and a sweep deletes only lower IDs.
 
-**Open. Test.** `test_collection_deletes_the_chunks_of_a_failed_rollback`.
+**Fix.** If etcd continues the log, the upload ID is the next sequence after the seal. No sweep can cover that yet, because each needs the log's confirmation.
+
+**Test.** `test_collection_deletes_the_chunks_of_a_failed_rollback`.

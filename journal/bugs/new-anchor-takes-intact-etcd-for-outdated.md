@@ -6,4 +6,6 @@
 
 **Cause.** An etcd of another generation than the log counted as detached from it, even if a later log had confirmed more for that etcd.
 
-**Open. Test.** `test_new_anchor_keeps_an_intact_etcd_of_a_later_generation`.
+**Fix.** Such an etcd is ahead of the copy, so the log starts again from it. The test copy of a backup has no confirmation, and a sealed log has every confirmed record, so neither qualifies.
+
+**Test.** `test_new_anchor_keeps_an_intact_etcd_of_a_later_generation`.

@@ -16,8 +16,9 @@ namespace keys = metadata::keys;
 
 constexpr uint64_t kMaxPageSize = 2048;
 constexpr size_t kMaxPageByteCount = 4 * kMiB;
-constexpr size_t kStateReadCount = 6;  // The gets of read_page().
+constexpr size_t kStateReadCount = 7;  // The gets of read_page().
 constexpr etcd::Sequence kLookbackFactor = 16;
+constexpr const char* kPauseKey = "sparsefs-log-pause";
 
 std::string format_record_key(const etcd::LogPosition& position) { return etcd::kLogRecordPrefix + position.id; }
 
@@ -31,7 +32,7 @@ Result<std::string> decode_generation_id(const etcd::KeyValue* key) {
   return TRY(etcd::decode_restore_generation(key == nullptr ? "" : key->value)).random_id;
 }
 
-LogRelation find_relation(const LogState& state, const std::string& generation_id, const etcd::KeyValue* last_record,
+LogRelation find_relation(const LogState& state, const std::string& generation_id, bool has_last_record,
                           const etcd::KeyValue* confirmed) {
   const bool is_ahead = decode_confirmed_sequence(confirmed) > state.last_record.sequence;
   if (state.generation_id.empty()) return LogRelation::kIsAhead;
@@ -39,7 +40,6 @@ LogRelation find_relation(const LogState& state, const std::string& generation_i
     return confirmed == nullptr || is_ahead ? LogRelation::kIsDetached : LogRelation::kIsBehind;
   }
   if (is_ahead) return LogRelation::kIsAhead;
-  const bool has_last_record = last_record != nullptr && last_record->mod_revision == state.last_record.sequence;
   return has_last_record ? LogRelation::kContinues : LogRelation::kIsBehind;
 }
 
@@ -61,13 +61,17 @@ Result<Page> read_page(etcd::KeyValueStore& etcd, const LogState& state, etcd::T
   const auto confirmed = read.add_get({keys::kLogConfirmedSequence}, branch);
   const auto refusal = read.add_get({keys::kLogRefusal}, branch);
   const auto location = read.add_get({keys::kS3Location}, branch);
+  const auto pause = read.add_get({kPauseKey}, branch);
   etcd::TransactionResult result = TRY(etcd.execute(read, context));
   const std::string generation_id = TRY(decode_generation_id(result.find_key(generation)));
-  Page page{.pending = {.relation = find_relation(state, generation_id, result.find_key(last_record),
-                                                  result.find_key(confirmed)),
+  const etcd::KeyValue* last_key = result.find_key(last_record);
+  const bool has_last_record = last_key != nullptr && last_key->mod_revision == state.last_record.sequence;
+  Page page{.pending = {.relation = find_relation(state, generation_id, has_last_record, result.find_key(confirmed)),
                         .has_refusal = result.find_key(refusal) != nullptr,
+                        .has_last_record = has_last_record,
                         .generation_revision = get_mod_revision(result.find_key(generation)),
-                        .location_revision = get_mod_revision(result.find_key(location))},
+                        .location_revision = get_mod_revision(result.find_key(location)),
+                        .pause_revision = get_mod_revision(result.find_key(pause))},
             .revision = result.revision,
             .has_run_gets = result.succeeded};
   if (page.pending.relation != LogRelation::kContinues) return page;
@@ -189,6 +193,11 @@ Result<bool> is_record_confirmed(etcd::KeyValueStore& etcd, const etcd::LogPosit
   const etcd::TransactionResult result = TRY(reply);
   return decode_confirmed_sequence(result.find_key(confirmed)) >= record.sequence &&
          get_mod_revision(result.find_key(stored)) == record.sequence;
+}
+
+Status request_log_pause(etcd::KeyValueStore& etcd, const CallContext& context) {
+  TRY(etcd.execute({.on_success = {etcd::Put{kPauseKey}}}, context));
+  return {};
 }
 
 Result<LogState> write_checkpoint_record(etcd::KeyValueStore& etcd, const CallContext& context) {

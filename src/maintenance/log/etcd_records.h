@@ -19,8 +19,10 @@ struct PendingRecords {
   std::vector<LogRecord> records;  // With kContinues: the next ones, in order and without a gap.
   bool has_more_records = false;
   bool has_refusal = false;
+  bool has_last_record = false;            // With kIsBehind: a restore has sealed the log, and may still give it back.
   etcd::Sequence generation_revision = 0;  // The mod_revision of etcd::kRestoreGenerationKey.
   etcd::Sequence location_revision = 0;    // That of metadata::keys::kS3Location.
+  etcd::Sequence pause_revision = 0;       // That of the last request_log_pause(), or 0.
 };
 
 // Not thread-safe.
@@ -51,6 +53,10 @@ etcd::Sequence decode_confirmed_sequence(const etcd::KeyValue* key);
 // called delete_records() since, and etcd to have kept the record's revision.
 Result<bool> is_record_confirmed(etcd::KeyValueStore& etcd, const etcd::LogPosition& record,
                                  const CallContext& context);
+
+// Makes each writer pause once. A busy one needs fewer round trips for an update of the anchor than a process that must
+// read it first, and so would win every race.
+Status request_log_pause(etcd::KeyValueStore& etcd, const CallContext& context);
 
 // Writes a record that starts a checkpoint. Returns the state of a log that begins with it.
 Result<LogState> write_checkpoint_record(etcd::KeyValueStore& etcd, const CallContext& context);

@@ -41,12 +41,13 @@ Result<LogState> start_log(const LogServices& services, bool stores_checkpoint, 
       });
 }
 
-Result<VersionedLogState> seal_log(store::Anchor& anchor, const std::string& generation_id,
-                                   const CallContext& context) {
+Result<VersionedLogState> seal_log(store::Anchor& anchor, const std::string& generation_id, const CallContext& context,
+                                   const std::function<void()>& on_conflict) {
   for (net::Backoff backoff(Duration(2), Duration(100));;) {
     VersionedLogState sealed = TRY(read_log_state(anchor, context));
     sealed.state.generation_id = generation_id;
     const auto version = anchor.compare_and_swap(sealed.version, encode_log_state(sealed.state), context);
+    if (has_error_code(version, ErrorCode::kConflict) && on_conflict) on_conflict();
     if (has_error_code(version, ErrorCode::kConflict) && backoff.wait(context)) continue;
     sealed.version = TRY(version);
     return sealed;

@@ -13,7 +13,9 @@ Result<LogState> start_log(const LogServices& services, bool stores_checkpoint, 
 
 // Gives the log to the generation `generation_id`, and returns it. No earlier etcd confirms anything from then on.
 // Fails with kNotFound if there is no anchor.
-Result<VersionedLogState> seal_log(store::Anchor& anchor, const std::string& generation_id, const CallContext& context);
+// It calls `on_conflict`, if any, after each lost race.
+Result<VersionedLogState> seal_log(store::Anchor& anchor, const std::string& generation_id, const CallContext& context,
+                                   const std::function<void()>& on_conflict = {});
 
 struct LogAttachment {
   // The result of seal_log(). If absent, the store must have no anchor, and gets one.

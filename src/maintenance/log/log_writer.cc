@@ -16,6 +16,7 @@ namespace {
 
 // Beyond this size an append first stores a segment. LogCompactor normally does that much earlier.
 constexpr size_t kMaxTailSize = store::kMaxAnchorSize / 2;
+constexpr Duration kPauseDuration = std::chrono::seconds(2);  // See request_log_pause().
 constexpr size_t kMaxRecentRecordCount = 32768;
 constexpr size_t kMaxInheritedRecordCount = 1024;
 // For the header of a segment, or the growth of the integers in a state.
@@ -109,6 +110,14 @@ Result<bool> LogWriter::append_page(const std::shared_ptr<const VersionedLogStat
   if (!current) return restart_log(nullptr, context).transform([] { return false; });
   const PendingRecords pending = TRY(reader_.read_records(current->state, context));
   if (pending.relation != LogRelation::kContinues) return handle_divergence(*current, pending, context);
+  // A request from before the first read of this writer is probably over. Otherwise it is repeated.
+  if (std::exchange(pause_revision_, pending.pause_revision).value_or(pending.pause_revision) !=
+      pending.pause_revision) {
+    sleep_unless_stopped(std::min<SteadyClock::duration>(kPauseDuration, context.deadline - SteadyClock::now()),
+                         context.stop_token);
+    needs_reload_ = true;
+    return false;
+  }
   if (!current->state.checkpoint) return restart_log(current.get(), context).transform([] { return false; });
   if (pending.has_refusal)
     TRY(services_.etcd.execute({.on_success = {etcd::Delete{metadata::keys::kLogRefusal}}}, context));
@@ -186,7 +195,7 @@ Result<bool> LogWriter::handle_divergence(const VersionedLogState& current, cons
                                 {etcd::Put{metadata::keys::kLogRefusal, message}}},
                                context));
   }
-  return make_error(ErrorCode::kConflict, "{}", message);
+  return make_error(pending.has_last_record ? ErrorCode::kUnavailable : ErrorCode::kConflict, "{}", message);
 }
 
 Result<bool> LogWriter::take_restart_turn(const CallContext& context) {

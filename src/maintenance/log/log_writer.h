@@ -94,6 +94,7 @@ class LogWriter {
   LogTurn restart_turn_{services_.etcd, "restart", std::chrono::seconds(3)};  // Used under `mutex_`.
   bool needs_reload_ GUARDED_BY(mutex_) = true;
   uint64_t conflict_count_ GUARDED_BY(mutex_) = 0;
+  std::optional<etcd::Sequence> pause_revision_ GUARDED_BY(mutex_);  // Of the last read.
 
   mutable Mutex cache_mutex_;
   std::shared_ptr<const VersionedLogState> last_state_ GUARDED_BY(cache_mutex_);

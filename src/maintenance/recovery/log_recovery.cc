@@ -19,6 +19,7 @@ namespace {
 namespace keys = metadata::keys;
 
 constexpr Duration kAnchorTimeout = std::chrono::seconds(15);
+constexpr Duration kUncontendedTimeout = std::chrono::seconds(3);  // After it, the other writers are asked to pause.
 constexpr const char* kLockPrefix = "sparsefs-lock/";
 
 // Lets the previous etcd go on, unless another restore has begun.
@@ -27,6 +28,10 @@ void unseal_log(store::Anchor& anchor, VersionedLogState sealed, const std::stri
   const auto version =
       anchor.compare_and_swap(sealed.version, encode_log_state(sealed.state), {make_deadline(kAnchorTimeout)});
   if (!version) spdlog::warn("commits fail until a metadata restore succeeds: {}", version.error().message);
+}
+
+Result<etcd::Sequence> read_sequence(etcd::KeyValueStore& etcd, const CallContext& context) {
+  return TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, context)).revision;
 }
 
 }  // namespace
@@ -94,7 +99,14 @@ Result<LogRecovery::Target> LogRecovery::prepare_etcd(bool overwrite) {
   }
   if (!target.is_current()) return target;
   // This saves the updates that nobody has waited for. A full store may refuse them.
-  const Status status = LogWriter({etcd_, *store_.chunks, *store_.anchor}).append_records(contexts_.make_context());
+  const CallContext context = contexts_.make_context();
+  Status status;
+  for (Duration timeout = kUncontendedTimeout;; timeout *= 2) {
+    const CallContext attempt = target.relation == LogRelation::kContinues ? context.with_timeout(timeout) : context;
+    status = LogWriter({etcd_, *store_.chunks, *store_.anchor}).append_records(attempt);
+    if (!has_error_code(status, ErrorCode::kUnavailable) || !attempt.is_expired() || context.is_expired()) break;
+    TRY(request_log_pause(etcd_, context));
+  }
   if (!has_error_code(status, ErrorCode::kNoSpace)) TRY(status);
   return target;
 }
@@ -120,8 +132,7 @@ Result<std::vector<etcd::Put>> LogRecovery::read_etcd_keys() {
           if (etcd::is_durable_key(key.key)) durable_keys.push_back({key.key, TRY(metadata::get_portable_value(key))});
           return {};
         };
-        const etcd::Sequence sequence =
-            TRY(etcd_.execute({.on_success = {etcd::Get{keys::kFormat}}}, context)).revision;
+        const etcd::Sequence sequence = TRY(read_sequence(etcd_, context));
         TRY(metadata::scan_durable_prefixes(etcd_, sequence, add_key, context));
         return durable_keys;
       });
@@ -138,7 +149,9 @@ Result<std::vector<etcd::Put>> LogRecovery::read_present_keys(const Target& targ
 
 Result<RecoverySummary> LogRecovery::start_generation(const Target& target, const ContentsReader& read_contents) {
   etcd::RestoreGeneration generation{.is_restoring = true, .random_id = generate_random_id()};
-  const VersionedLogState sealed = TRY(seal_log(*store_.anchor, generation.random_id, contexts_.make_context()));
+  const auto request_pause = [&] { std::ignore = request_log_pause(etcd_, contexts_.make_context()); };
+  const VersionedLogState sealed =
+      TRY(seal_log(*store_.anchor, generation.random_id, contexts_.make_context(), request_pause));
   generation.sequence_offset =
       metadata::choose_sequence_offset(std::max(target.revision, sealed.state.last_record.sequence + 1));
   Result<Contents> contents = read_contents(target, sealed.state, generation.sequence_offset);
@@ -189,7 +202,16 @@ Result<RecoverySummary> LogRecovery::roll_back(metadata::BackupContents backup, 
                                  etcd::Sequence offset) -> Result<Contents> {
     const etcd::Sequence sequence = backup.sequence;
     std::vector<etcd::Put> present = TRY(read_present_keys(target, sealed));
-    RollbackPlan plan = TRY(plan_rollback(*store_.chunks, std::move(present), std::move(backup), offset, contexts_));
+    // After a failure, a current etcd goes on with its own sequences, and its sweeps must cover the new chunks. None
+    // starts while the log is sealed.
+    format::UploadId upload_id = offset - 1;
+    if (target.is_current()) {
+      const etcd::Sequence swept_sequence =
+          std::max(TRY(read_sequence(etcd_, contexts_.make_context())), sealed.last_record.sequence);
+      upload_id = std::min(upload_id, swept_sequence + 1);
+    }
+    RollbackPlan plan =
+        TRY(plan_rollback(*store_.chunks, std::move(present), std::move(backup), offset, upload_id, contexts_));
     return Contents{std::move(plan.keys),
                     {.replaces_state = true, .is_rollback = true},
                     {sequence, 0, std::move(plan.newer_backup_ids), std::move(plan.damaged_files)}};
@@ -203,7 +225,7 @@ Status LogRecovery::check_log_not_taken() {
   const LogState state = TRY(read_log());
   const CallContext context = contexts_.make_context();
   const etcd::RestoreGeneration generation = TRY(etcd::read_restore_generation(etcd_, context));
-  const etcd::Sequence sequence = TRY(etcd_.execute({.on_success = {etcd::Get{keys::kFormat}}}, context)).revision;
+  const etcd::Sequence sequence = TRY(read_sequence(etcd_, context));
   if (!generation.has_identity() || generation.random_id == state.generation_id ||
       sequence >= state.last_record.sequence) {
     return {};
@@ -237,6 +259,13 @@ Result<std::vector<metadata::ImageRoot>> LogRecovery::list_backups() {
   return decode_backup_roots(TRY(replay_keys(state)));
 }
 
+// A node that has left the anchor keeps the value of that time. The test copy of a backup has no confirmed update.
+Result<bool> LogRecovery::has_later_generation(const LogState& survivor) {
+  const Target target = TRY(inspect_etcd(survivor));
+  if (!target.has_same_store || target.relation != LogRelation::kIsDetached) return false;
+  return was_attached_to_log(etcd_, contexts_.make_context());
+}
+
 Result<bool> LogRecovery::replace_lost_anchor() {
   store::Anchor& anchor = *store_.anchor;
   if (read_log_state(anchor, contexts_.make_context().with_timeout(kAnchorTimeout))) {
@@ -244,6 +273,8 @@ Result<bool> LogRecovery::replace_lost_anchor() {
   }
   const auto value = anchor.read_surviving_value(contexts_.make_context());
   Result<LogState> survivor = value.and_then([](const auto& found) { return decode_log_state(found.content); });
+  if (survivor && TRY(has_later_generation(*survivor)))
+    survivor = LogState{.rollback_sequence = survivor->rollback_sequence};
   if (!survivor && !is_loss(survivor.error())) return std::unexpected(survivor.error());
   LogState state = survivor.value_or(LogState());
   const bool is_current = TRY(inspect_etcd(state)).is_current();

@@ -46,6 +46,8 @@ class LogRecovery {
 
   Result<LogState> read_log();
   Result<Target> inspect_etcd(const LogState& state);
+  // Whether the log of a later generation has confirmed more for etcd than `survivor` has.
+  Result<bool> has_later_generation(const LogState& survivor);
   Result<Target> prepare_etcd(bool overwrite);
   Result<std::vector<etcd::Put>> replay_keys(const LogState& state);
   Result<std::vector<etcd::Put>> read_etcd_keys();

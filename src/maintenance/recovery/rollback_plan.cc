@@ -18,10 +18,11 @@ using metadata::ImageRoot;
 bool describes_store(const etcd::Put& key) { return key.key.starts_with(keys::kStore); }
 
 Result<ImageRoot> store_preserved_backup(store::ChunkStore& store, std::span<const etcd::Put> present,
-                                         format::UploadId upload_id, const ContextFactory& contexts) {
-  ImageRoot root{.name = std::format("{}{:016x}", metadata::kBackupRootPrefix, upload_id),
+                                         etcd::Sequence sequence, format::UploadId upload_id,
+                                         const ContextFactory& contexts) {
+  ImageRoot root{.name = std::format("{}{:016x}", metadata::kBackupRootPrefix, sequence - 1),
                  .upload_id = upload_id,
-                 .sequence = upload_id + 1,
+                 .sequence = sequence,
                  .time = get_wall_time(),
                  .was_automatic = true};
   ImageWriter writer(store, upload_id, contexts);
@@ -56,15 +57,13 @@ Result<std::vector<ImageRoot>> decode_backup_roots(std::span<const etcd::Put> ke
 
 Result<RollbackPlan> plan_rollback(store::ChunkStore& store, std::vector<etcd::Put> present,
                                    metadata::BackupContents backup, etcd::Sequence sequence_offset,
-                                   const ContextFactory& contexts) {
-  // It is above the range of every earlier sweep, and below the sequences of the new generation.
-  const format::UploadId upload_id = sequence_offset - 1;
+                                   format::UploadId upload_id, const ContextFactory& contexts) {
   std::vector<ImageRoot> backups = TRY(decode_backup_roots(present));
   const bool is_listed = std::ranges::contains(backups, backup.sequence, &ImageRoot::sequence);
   RollbackPlan plan;
   if (const auto format = std::ranges::find(present, keys::kFormat, &etcd::Put::key); format != present.end()) {
     plan.keys.push_back(*format);
-    backups.push_back(TRY(store_preserved_backup(store, present, upload_id, contexts)));
+    backups.push_back(TRY(store_preserved_backup(store, present, sequence_offset, upload_id, contexts)));
     plan.keys.push_back(metadata::make_image_root_put(backups.back()));
   }
   plan.keys.push_back({keys::kFormat, metadata::encode_format_version(etcd::kMinLogFormatVersion)});
@@ -74,7 +73,7 @@ Result<RollbackPlan> plan_rollback(store::ChunkStore& store, std::vector<etcd::P
 
   std::erase_if(backup.keys, [](const etcd::Put& key) { return !etcd::is_durable_key(key.key); });
   if (!is_listed) plan.damaged_files = TRY(salvage_keys(store, backups, upload_id, backup.keys, contexts));
-  std::ranges::move(TRY(metadata::make_rollback_marks(present, backup.keys, backup.sequence, upload_id)),
+  std::ranges::move(TRY(metadata::make_rollback_marks(present, backup.keys, backup.sequence, sequence_offset - 1)),
                     std::back_inserter(plan.keys));
   for (etcd::Put& key : present) {
     if (describes_store(key) || !metadata::is_backup_key(key.key)) plan.keys.push_back(std::move(key));

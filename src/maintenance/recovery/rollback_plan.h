@@ -21,8 +21,9 @@ struct RollbackPlan {
 // Combines the filesystem of `backup` with what a rollback keeps of the `present` durable keys: the store's membership,
 // the backups and the lock revocations. It stores the present filesystem as one more backup, and salvages `backup`
 // unless `present` lists it. `sequence_offset` is that of the new restore generation. The log must be sealed.
+// New chunks get `upload_id`, which is below that offset and above the range of every earlier sweep.
 Result<RollbackPlan> plan_rollback(store::ChunkStore& store, std::vector<etcd::Put> present,
                                    metadata::BackupContents backup, etcd::Sequence sequence_offset,
-                                   const ContextFactory& contexts);
+                                   format::UploadId upload_id, const ContextFactory& contexts);
 
 }  // namespace sparsefs::maintenance

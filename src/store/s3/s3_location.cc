@@ -227,7 +227,7 @@ Status S3Location::check_all_revisions(const CallContext& context) {
       if (earlier_missing_keys.insert(key).second) continue;
       return make_error(
           ErrorCode::kConflict,
-          "{} is an incomplete copy, because it lacks the object {} of a retained revision: stop every "
+          "{} is an incomplete or outdated copy, because it lacks the object {} of a retained revision: stop every "
           "client, and copy the prefix again. If that object is lost, run `sparsefs metadata claim-bucket`",
           name_, format_object_key(key));
     }

@@ -10,11 +10,11 @@ import time
 import pytest
 
 from harness.processes import wait_until
-from harness.s3_proxy import format_error_document
+from harness.s3_proxy import S3Proxy, format_error_document
 from support.backups import lose_etcd_disks, restore_metadata, take_backup
 from support.cold_files import MIB, publish_file
 from support.etcd_members import Etcd, decode, encode, get_data_directory, run_status
-from support.file_model import TIMEOUT_SECONDS, BackgroundCall
+from support.file_model import TIMEOUT_SECONDS, BackgroundCall, get_errno
 from support.maintenance_support import assert_committed, collect_garbage
 
 ACCESS_DENIED = 403, format_error_document("AccessDenied")
@@ -46,7 +46,6 @@ def test_removed_file_stays_readable_after_a_recovery(start_cluster, collector):
         assert file.read() == contents
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/failed-rollback-leaks-store-space.md")
 def test_collection_deletes_the_chunks_of_a_failed_rollback(start_s3_cluster, minio, prefix, proxy):
     cluster = start_s3_cluster(mounts=1)
     contents = publish_file(cluster.mounts[0] / "model", MIB)
@@ -64,37 +63,68 @@ def test_collection_deletes_the_chunks_of_a_failed_rollback(start_s3_cluster, mi
     assert_committed(cluster, "model", contents)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/commits-fail-during-salvage.md")
-def test_save_waits_for_a_rollback_that_fails(start_s3_cluster, proxy):
+@pytest.mark.parametrize("rollback_fails", [True, False])
+def test_save_waits_for_the_outcome_of_a_rollback(start_s3_cluster, proxy, rollback_fails):
     cluster = start_s3_cluster(mounts=1)
     backup_id = take_backup(cluster)
-    is_sealed, may_fail = threading.Event(), threading.Event()
+    is_sealed, may_continue = threading.Event(), threading.Event()
 
     def hold_first_put(request):
         if not is_chunk_put(request) or is_sealed.is_set():
             return None
         is_sealed.set()
-        may_fail.wait(TIMEOUT_SECONDS)
-        return ACCESS_DENIED
+        may_continue.wait(TIMEOUT_SECONDS)
+        return ACCESS_DENIED if rollback_fails else None
 
-    with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
-        proxy.intercept = hold_first_put
+    descriptor = os.open(cluster.mounts[0] / "model", os.O_WRONLY | os.O_CREAT)
+    proxy.intercept = hold_first_put
+    try:
+        arguments = "--from-store", "--id", backup_id, "--overwrite"
+        rollback = BackgroundCall(lambda: restore_metadata(cluster, *arguments, check=False))
+        wait_until(is_sealed.is_set, "the first put of the rollback")
+        os.write(descriptor, b"weights")
+        sync = BackgroundCall(get_errno, os.fsync, descriptor)
+        etcd, key = Etcd(cluster), encode(b"sparsefs-log-refusal")
+        wait_until(lambda: etcd.call_until_success("meta-0", "kv/range", key=key).get("kvs"), "a refused append")
+        may_continue.set()
+        assert rollback.result().returncode == int(rollback_fails)
+        assert bool(sync.result()) != rollback_fails
+    finally:
+        may_continue.set()
+        get_errno(os.close, descriptor)
+    if rollback_fails:
+        assert_committed(cluster, "model", b"weights")
+
+
+def test_rollback_ends_beside_steady_commits(start_cluster):
+    """The rollback has a slow link to the bucket, so it loses each race against a writer that does not pause."""
+    cluster = start_cluster(meta=1, mounts=1, maintenance=0, backend="s3")
+    backup_id = take_backup(cluster)
+    is_done = threading.Event()
+
+    def save_repeatedly():
+        while not is_done.is_set():
+            get_errno(publish_file, cluster.mounts[0] / "model", 100)
+
+    def delay_anchor_put(request):
+        """Until the next update of the anchor, if one comes."""
+        if request.method == "PUT" and request.target.partition("?")[0].endswith("/anchor"):
+            anchor = cluster.minio.send_request("GET", "sparsefs/anchor")
+            deadline = time.monotonic() + 0.5
+            while time.monotonic() < deadline and cluster.minio.send_request("GET", "sparsefs/anchor") == anchor:
+                pass
+
+    with S3Proxy(cluster.minio) as slow_proxy:
+        slow_proxy.intercept = delay_anchor_put
+        saver = BackgroundCall(save_repeatedly)
         try:
-            arguments = "--from-store", "--id", backup_id, "--overwrite"
-            rollback = BackgroundCall(lambda: restore_metadata(cluster, *arguments, check=False))
-            wait_until(is_sealed.is_set, "the first put of the rollback")
-            file.write(b"weights")
-            sync = BackgroundCall(os.fsync, file.fileno())
-            etcd, key = Etcd(cluster), encode(b"sparsefs-log-refusal")
-            wait_until(lambda: etcd.call_until_success("meta-0", "kv/range", key=key).get("kvs"), "a refused append")
+            settings = f"--set=s3.endpoint={slow_proxy.endpoint}", "--set=maintenance.io_timeout=40s"
+            restore_metadata(cluster, "--from-store", "--id", backup_id, "--overwrite", *settings)
         finally:
-            may_fail.set()
-        assert rollback.result().returncode == 1
-        sync.result()
-    assert_committed(cluster, "model", b"weights")
+            is_done.set()
+            saver.result()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/new-anchor-takes-intact-etcd-for-outdated.md")
 def test_new_anchor_keeps_an_intact_etcd_of_a_later_generation(start_cluster):
     config = {"store.data_fragments": 1, "store.parity_fragments": 1}
     cluster = start_cluster(meta=1, stores=6, mounts=1, backend="nodes", config=config)

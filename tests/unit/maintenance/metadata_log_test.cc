@@ -252,7 +252,7 @@ TEST_F(MetadataLogTest, RecoveryContinuesTheLogAndStopsTheOldEtcd) {
   unwrap(writer.confirm_record(put_key(etcd, "confirmed"), context));
   unwrap(writer.delete_appended_records(1, context));
   const VersionedLogState sealed = unwrap(seal_log(anchor, "second", context));
-  EXPECT_ERROR(writer.confirm_record(put_key(etcd, "too late"), context), kConflict);
+  EXPECT_ERROR(writer.confirm_record(put_key(etcd, "too late"), context), kUnavailable);
   EXPECT_ERROR(metadata::check_no_log_refusal(etcd, context), kConflict);
 
   LoggingKeyValueStore new_etcd;
@@ -260,6 +260,7 @@ TEST_F(MetadataLogTest, RecoveryContinuesTheLogAndStopsTheOldEtcd) {
   for (const auto& [key, value] : replay_keys()) apply_writes(new_etcd.unlogged, {etcd::Put{key, value}});
   store.put_error = ErrorCode::kNoSpace;
   unwrap(attach_log(new_etcd.unlogged, store, anchor, "second", {sealed}, contexts));
+  EXPECT_ERROR(writer.confirm_record(put_key(etcd, "after the attachment"), context), kConflict);
   unwrap(LogWriter({new_etcd, store, anchor}).confirm_record(put_key(new_etcd, "after the recovery"), context));
   EXPECT_EQ(replay_keys(), read_etcd_keys(new_etcd));
   EXPECT_TRUE(replay_keys().contains("sparsefs/test/confirmed"));
