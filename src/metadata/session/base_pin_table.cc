@@ -35,13 +35,17 @@ Result<bool> is_commit_rolled_back(etcd::KeyValueStore& etcd, const BasePinState
          TRY(decode_commit(*stored)).entry.head.sequence < state.head.sequence;
 }
 
+// Whether retain_lost_revision() has made the state's handle.
+bool is_retained(const BasePinState& state) { return state.is_lost && state.create_revision == 0; }
+
 // Keeps the chunks of a revision whose pin a restore has deleted, for its readers. The state stays invalid for commits,
 // since the host may also have been fenced, and the chunks collected, before the restore.
 Status retain_lost_revision(etcd::KeyValueStore& etcd, PinWriter& writer, BasePinState& state,
                             const CallContext& context) {
-  if (state.is_lost || state.history_key.empty() || state.pending_commit || !state.head.revision.root) return {};
+  const bool had_pin = is_retained(state) || (!state.is_lost && state.create_revision != 0);
+  if (!had_pin || state.history_key.empty() || state.pending_commit || !state.head.revision.root) return {};
   const std::optional<RestoreGrace> grace = TRY(find_restore_grace(etcd, context));
-  if (!grace || state.create_revision == 0 || state.create_revision > grace->sequence_offset) return {};
+  if (!grace || state.handle->get_registration().create_revision > grace->sequence_offset) return {};
   if (const auto pin =
           TRY(writer.create_pin({BasePinRecord{state.inode_id, state.head}, {grace->condition}}, context))) {
     state.handle = pin->handle;
@@ -134,10 +138,21 @@ Status BasePinTable::renew_pin(BasePin& pin, const CallContext& context) {
 Status BasePinTable::renew_invalid_pins(const Registration& registration, const CallContext& context) {
   for (const auto& pin : list_base_pins()) {
     const BasePinState state = pin->get_state();
-    if (state.is_lost || (state.create_revision != 0 && state.handle->get_registration() == registration)) continue;
+    const bool is_current = state.handle->get_registration() == registration;
+    if (state.is_lost ? is_current || !is_retained(state) : is_current && state.create_revision != 0) continue;
     // A commit may hold the pin for long, and must not delay the heartbeats. The next one tries again.
     Status status;
-    std::ignore = pin->run_update({Deadline::min()}, [&] { return status = renew_locked_pin(*pin, context); });
+    std::ignore = pin->run_update({Deadline::min()}, [&] {
+      status = renew_locked_pin(*pin, context);
+      // Nothing retains the revision any more, so no later heartbeat may pin it.
+      if (BasePinState lost = pin->get_state();
+          has_error_code(status, ErrorCode::kFenced) && is_retained(lost) &&
+          lost.handle->get_registration().create_revision < registration.create_revision) {
+        lost.create_revision = lost.handle->get_registration().create_revision;
+        pin->set_state(std::move(lost));
+      }
+      return status;
+    });
     if (!has_error_code(status, ErrorCode::kFenced)) TRY(status);
   }
   return {};

@@ -32,15 +32,18 @@ def test_removed_file_stays_readable_after_a_recovery(start_cluster, collector):
     cluster.restart("mount-0", is_cold=True)  # It would serve the chunks as a peer.
     with (cluster.mounts[1] / "model").open("rb") as file:
         (cluster.mounts[0] / "model").unlink()
-        restore_metadata(cluster, "--from-store", "--overwrite")
+        etcd = Etcd(cluster)
+
+        def has_base_pin():
+            return any(decode(key).endswith(b"/base") for key in etcd.list_keys("meta-0", b"sparsefs/pin"))
+
         if collector == "gc":
-            etcd = Etcd(cluster)
-            wait_until(
-                lambda: any(decode(key).endswith(b"/base") for key in etcd.list_keys("meta-0", b"sparsefs/pin")),
-                "the reader's new pin",
-            )
-            collect_garbage(cluster)
+            for _ in range(2):
+                restore_metadata(cluster, "--from-store", "--overwrite")
+                wait_until(has_base_pin, "the reader's new pin")
+                collect_garbage(cluster)
         else:
+            restore_metadata(cluster, "--from-store", "--overwrite")
             cluster.add_node("maintenance")
             wait_until(lambda: cluster.get_metric("maintenance-0", "collection_sweep_seconds_count"), "a collection")
         assert file.read() == contents
