@@ -9,7 +9,7 @@ the file. The manual says to stop the tree's writers first, but also that a file
 **Cause.** `find_pending_writes` (`src/cli/tree_copy.cc`) uses the `holders` query, which reports only the `unsynced/` keys in etcd.
 With the default policy a living writer has none. `compare_files` compares the heads, so a file of the same size looks unchanged.
 
-**Open.** End or sync the process first.
+**Fix.** The query also reports a file that is dirty on this host, or has a handle that can map it for writing.
 
 **Test.** `test_tree_restore_replaces_a_file_with_unsynced_writes_of_an_idle_process` in
-`tests/integration/maintenance/test_restore_beside_writes.py`, an expected failure.
+`tests/integration/maintenance/test_restore_beside_writes.py`.

@@ -36,7 +36,7 @@ Result<EntryRecord> decode_entry(const etcd::KeyValue& key);
 struct CommitRecord {
   InodeId inode_id = 0;
   std::string commit_id;  // Empty in the head of a new file.
-  HistoryEntry entry;     // Without replaced_sequence and inode_id.
+  HistoryEntry entry;     // Without inode_id. Only a copy has replaced_sequence.
 };
 std::string encode_commit(const CommitRecord& commit);
 Result<CommitRecord> decode_commit(const etcd::KeyValue& key);

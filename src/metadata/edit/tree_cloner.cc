@@ -147,16 +147,20 @@ struct GroupWriter {
     record = {created.inode.id, format_inherited_commit_id(inherited.head.sequence), inherited};
     record.entry.head.revision = revision;
     record.entry.head.guard_locks.clear();
-    if (inherited.replaced_sequence != inherited.base_sequence) {
-      update.writes.emplace_back(
-          etcd::Put{keys::format_trimmed_head(created.inode.id), encode_trimmed_head(inherited.replaced_sequence)});
-    }
-    const auto [begin, end] = unsynced_writes.equal_range(inherited.inode_id);
-    const auto is_current = [&](const UnsyncedWrite& write) { return write.base_sequence == inherited.head.sequence; };
+    inherit_unsynced_writes(created, update);
+  }
+
+  // Those of a directory are the marks of a rollback.
+  void inherit_unsynced_writes(const NewInode& created, Update& update) const {
+    const Inode& predecessor = created.predecessor->inode;
+    const auto [begin, end] = unsynced_writes.equal_range(predecessor.id);
+    const auto is_current = [&](const UnsyncedWrite& write) {
+      return write.base_sequence == predecessor.head.sequence;
+    };
     for (UnsyncedWrite write : std::ranges::subrange(begin, end) | std::views::values | std::views::filter(is_current) |
                                    std::views::take(kMaxInheritedKeyCount)) {
       write.inode_id = created.inode.id;
-      write.directory_id = created.name.parent;
+      write.directory_id = S_ISDIR(predecessor.mode) ? created.inode.id : created.name.parent;
       update.writes.emplace_back(make_unsynced_write_put(write));
     }
   }
@@ -198,6 +202,7 @@ struct GroupWriter {
     std::vector<EntryCopy>& copies = creation.remaining_copies;
     if (S_ISREG(created.inode.mode) && created.predecessor != nullptr)
       copies = TRY(plan_history(created, record, creation, context));
+    if (S_ISDIR(created.inode.mode) && created.predecessor != nullptr) inherit_unsynced_writes(created, update);
     const bool has_commit =
         record.entry.head.revision.size > 0 || !created.request->tree.entries[created.index].history_key.empty();
     add_creation_writes(created.name, created.inode, update.writes, has_commit ? &record : nullptr);
@@ -287,13 +292,17 @@ struct GroupWriter {
 
 Result<std::multimap<InodeId, UnsyncedWrite>> read_unsynced_writes(etcd::KeyValueStore& etcd, const ClonePlan& plan,
                                                                    const ContextFactory& contexts) {
+  std::set<InodeId> all_ids;
+  for (const NewInode& created : plan.directories) {
+    if (created.predecessor != nullptr) all_ids.insert(created.predecessor->inode.id);
+  }
+  for (const NewInode& created : plan.others) {
+    if (created.predecessor != nullptr && is_unchanged(created)) all_ids.insert(created.predecessor->inode.id);
+  }
   std::multimap<InodeId, UnsyncedWrite> writes;
-  for (const auto batch : plan.others | std::views::chunk(etcd::kMaxOperationCount)) {
+  for (const auto batch : all_ids | std::views::chunk(etcd::kMaxOperationCount)) {
     std::set<InodeId> ids;
-    for (const NewInode& created : batch) {
-      if (created.predecessor != nullptr && is_unchanged(created)) ids.insert(created.predecessor->inode.id);
-    }
-    std::erase_if(ids, [&](InodeId id) { return writes.contains(id); });
+    for (const InodeId id : batch) ids.insert(id);
     for (const UnsyncedWrite& write : TRY(list_unsynced_writes(etcd, ids, contexts.make_context()))) {
       if (write.cause == UnsyncedCause::kPolicy || write.cause == UnsyncedCause::kFailedClose)
         writes.emplace(write.inode_id, write);

@@ -32,7 +32,8 @@ void set_replaced_sequences(HistorySegment& segment) {
     } else if (segment.trimmed_head < entry.head.sequence) {
       previous_head = std::max(previous_head, segment.trimmed_head.value_or(0));
     }
-    entry.replaced_sequence = previous_head != 0 ? previous_head : entry.base_sequence;
+    if (entry.replaced_sequence == 0)
+      entry.replaced_sequence = previous_head != 0 ? previous_head : entry.base_sequence;
     if (entry.was_head) previous_head = entry.head.sequence;
   }
 }

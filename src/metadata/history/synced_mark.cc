@@ -42,15 +42,17 @@ Result<SyncedMark> mark_commit_synced(etcd::KeyValueStore& etcd, InodeId id, etc
   }
 }
 
-Status check_commit_not_undone(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence sequence,
-                               const CallContext& context) {
+Status check_commit_not_undone(etcd::KeyValueStore& etcd, InodeId id, const Head& commit, const CallContext& context) {
   if (const auto stored = TRY(etcd.get(keys::format_head(id), context))) {
     const Head head = TRY(decode_commit(*stored)).entry.head;
-    // A restore creates every key anew.
-    if (head.sequence == sequence || stored->create_revision < sequence) return {};
+    // A restore creates every key anew. A commit that an edit has inherited is older than its key.
+    if (head.sequence == commit.sequence || stored->create_revision < commit.sequence ||
+        stored->create_revision == commit.key_creation_sequence)
+      return {};
   }
   return make_error(ErrorCode::kFenced,
-                    "commit {} of inode {} is gone: the metadata was restored, or the file was removed", sequence, id);
+                    "commit {} of inode {} is gone: the metadata was restored, or the file was removed",
+                    commit.sequence, id);
 }
 
 }  // namespace sparsefs::metadata

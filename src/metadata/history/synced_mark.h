@@ -19,7 +19,6 @@ Result<SyncedMark> mark_commit_synced(etcd::KeyValueStore& etcd, InodeId id, etc
                                       const CallContext& context);
 
 // For a commit whose history entry is gone. Fails with kFenced unless the head shows that no metadata restore undid it.
-Status check_commit_not_undone(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence sequence,
-                               const CallContext& context);
+Status check_commit_not_undone(etcd::KeyValueStore& etcd, InodeId id, const Head& commit, const CallContext& context);
 
 }  // namespace sparsefs::metadata

@@ -164,7 +164,7 @@ class EtcdSession final : public TransferableSession {
     const BasePinState state = pin.get_state();
     if (state.history_key.empty()) return confirm_creation(state, context);
     if (!state.is_lost) return {};
-    return check_commit_not_undone(etcd_, state.inode_id, state.head.sequence, context);
+    return check_commit_not_undone(etcd_, state.inode_id, state.head, context);
   }
 
   uint64_t get_format_version() override { return etcd_.get_format_version(); }

@@ -22,7 +22,6 @@ def count_replacing_commits(testbed, name):
     return sum(entry["replaced_sequence"] != entry["base_sequence"] for entry in testbed.get_log(name))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the host's pending error belongs to the old inode")
 @pytest.mark.parametrize("call", ["fsync", "rename"])
 def test_host_of_a_killed_writer_reports_the_discard_after_a_directory_edit(testbed, call):
     path = testbed.local / "tree/model"
@@ -35,7 +34,6 @@ def test_host_of_a_killed_writer_reports_the_discard_after_a_directory_edit(test
     assert get_errno(*arguments) == errno.EIO
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a copy of an inherited head has no replaced sequence")
 def test_log_marks_a_replacing_commit_after_two_directory_edits(testbed):
     tree = testbed.local / "tree"
     write_tree(tree, {"model": b"old"})

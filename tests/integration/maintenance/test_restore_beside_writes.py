@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from harness.processes import wait_until
 from support.file_model import BackgroundCall, assert_same_bytes
 from support.jobs import WRITE_DELTA, Job
@@ -27,7 +25,6 @@ def test_restore_after_a_killed_save_selects_the_last_complete_revision(testbed)
     testbed.assert_head(expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the holders query omits a local handle's changes")
 def test_tree_restore_replaces_a_file_with_unsynced_writes_of_an_idle_process(testbed):
     expected = testbed.publish_file()
     testbed.cluster.run("snapshot", "create", testbed.remote.directory, "best")
