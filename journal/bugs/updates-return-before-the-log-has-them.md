@@ -10,6 +10,6 @@ instead would have turned every recovery into errors for programs that had no wa
 `rm` must still free a store that is too full for the log. Its record stays marked as one that a sweep need not wait for, and it succeeds if the wait ends for lack of space. The mount remembers
 that, and fails its next update after a restore, before sending it. It does so even if the log got the removal later, and forgets it in a handover.
 
-**Cost.** One append for each update. A prototype slowed `cp` of small files by up to 30% and `tar` by 30 to 45%, in two runs on a busy machine; S3 was not measured. No name can be made or removed while the anchor is down.
+**Cost.** One append for each update. A prototype slowed `cp` of small files by up to 30% and `tar` by 30 to 45%, in two runs on a busy machine; S3 was not measured. In one run on a busy machine, `mkdir` took 8 to 12 ms against 6 to 7. No name can be made or removed while the anchor is down.
 
 **Tests.** `tests/integration/faults/test_confirmed_updates.py`.

@@ -31,7 +31,9 @@ UpdateApplier::Slot UpdateApplier::take_slot() {
 Result<std::optional<AppliedUpdate>> UpdateApplier::apply_in_slot(Slot& slot, Update update,
                                                                   const CallContext& context) {
   // An update never compares with revision 0, which would hold again once the idle slot has been pruned.
-  while (slot.revision == 0 || slot.has_pending_update) TRY(resolve_pending_update(slot, {}, context));
+  while (slot.revision == 0 || slot.has_pending_update) {
+    TRY(resolve_pending_update(slot, {.ignores_quota = update.is_removal}, context));
+  }
 
   update.conditions.push_back(etcd::require_mod_revision(slot.key, slot.revision));
   update.writes.emplace_back(etcd::Put{slot.key, kApplied});
@@ -39,7 +41,8 @@ Result<std::optional<AppliedUpdate>> UpdateApplier::apply_in_slot(Slot& slot, Up
   etcd::Transaction transaction{.conditions = std::move(update.conditions),
                                 .on_success = std::move(update.writes),
                                 .confirmed_branch = etcd::Branch::kSuccess,
-                                .is_removal = update.is_removal};
+                                .is_removal = update.is_removal,
+                                .ignores_quota = update.is_removal};
   const auto final_read = update.final_read.transform([&](const etcd::Get& get) { return transaction.add_get(get); });
   const auto slot_key = transaction.add_get({slot.key}, etcd::Branch::kFailure);
   const auto result = TRY(etcd_.execute(transaction, context));
@@ -58,7 +61,9 @@ Result<std::optional<AppliedUpdate>> UpdateApplier::apply_in_slot(Slot& slot, Up
     return std::nullopt;
   }
   const auto outcome = resolve_pending_update(
-      slot, {.confirmed_branch = etcd::Branch::kFailure, .is_removal = update.is_removal}, context);
+      slot,
+      {.confirmed_branch = etcd::Branch::kFailure, .is_removal = update.is_removal, .ignores_quota = update.is_removal},
+      context);
   if (has_error_code(outcome, ErrorCode::kNoSpace)) {
     return make_error(ErrorCode::kUnavailable, "the outcome of a namespace update is unknown: {}",
                       outcome.error().message);

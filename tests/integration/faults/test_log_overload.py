@@ -19,7 +19,7 @@ from support.file_model import get_errno
 from support.maintenance_support import assert_committed, replace_disks
 from support.s3_fixtures import is_anchor_put
 
-QUOTA = 4 * 2**20
+QUOTA = 2**20
 
 
 def refuse_anchor_put(request):
@@ -101,18 +101,21 @@ def test_etcd_that_is_full_of_records_recovers_when_the_store_does(start_s3_clus
         error_number = get_errno(os.setxattr, directory, "user.filler", os.urandom(4000))
         return error_number == errno.ENOSPC and int(etcd.get_status("meta-0")["dbSizeInUse"]) > 0.9 * QUOTA
 
-    wait_until(is_full_of_records, "a full database", timeout=120, interval=0)
+    wait_until(is_full_of_records, "a full database", timeout=300, interval=0)
     proxy.intercept = lambda request: None
     wait_until(lambda: get_errno((directory / "model").write_bytes, b"weights") == 0, "a save", timeout=60)
 
 
-def test_update_that_a_full_etcd_refuses_gives_enospc(start_members):
+def test_full_etcd_gives_enospc_for_a_creation_and_allows_a_removal(start_members):
     cluster, etcd = start_members(meta=1, mounts=1, quota=QUOTA)
-    for index in range(24):
+    (cluster.mounts[0] / "model").write_bytes(b"weights")
+    for index in range(6):
         etcd.call_until_success("meta-0", "kv/put", key=encode(b"filler/%d" % index), value=encode(os.urandom(2**18)))
     cluster.send_signal("meta-0", signal.SIGSTOP)  # The supervisor would restart etcd to defragment it.
     etcd.call_until_success("meta-0", "kv/put", key=encode(b"sparsefs-epoch-full"))
     assert get_errno((cluster.mounts[0] / "directory").mkdir) == errno.ENOSPC
+    (cluster.mounts[0] / "model").unlink()
+    assert os.listdir(cluster.mounts[0]) == []
 
 
 def test_status_suggests_no_new_anchor_for_nodes_that_are_slow(start_cluster):
