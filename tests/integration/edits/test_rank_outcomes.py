@@ -185,7 +185,9 @@ def test_rank_with_a_mapping_of_the_old_revision_sees_the_new_one(testbed, is_re
 
 
 def test_sync_of_a_rank_commits_its_open_shard_and_lists_no_directory(testbed):
-    interceptor, listed_keys = use_intercepted_mount(testbed), []
+    # The data directory of an earlier test's mount may record a discard, for which the sync lists the part.
+    config = {"mount.data_directory": str(testbed.cluster.directory / "rank")}
+    interceptor, listed_keys = use_intercepted_mount(testbed, config), []
 
     def record_listings(body, forward):
         ranges = [operation.get("request_range", {}) for operation in json.loads(body or "{}").get("success", [])]
