@@ -12,6 +12,9 @@ has the helper refresh the outer size.
 
 **Rejected.** Raising the outer size during the WRITE locks an outer page, whose read can wait for the backing page that the write holds.
 
+**Open.** Release 0.5.0 keeps no such record, so a failure before the handover from it stays unknown. A `stat` of the file corrects the size. Marking every inherited file
+would cost each its cached pages. `test_append_after_an_upgrade_keeps_the_row_of_a_writer_that_was_killed_before_it` is an expected failure.
+
 **Cost.** From such a failure or a discard until the file's last close, each write that does not start at the end reads its system call from `/proc`.
 
 **Test.** `test_write_after_a_killed_synchronous_append_keeps_its_row`.

@@ -16,4 +16,4 @@ $(abspath $(BUILD))/release-%/build/bin/sparsefs: | $(DEVELOPMENT_STAMP)
 
 test-upgrade: build-previous-release
 	SPARSEFS_PREVIOUS_BINARY=$(PREVIOUS_BINARY) SPARSEFS_RELEASE_5_BINARY=$(RELEASE_5_BINARY) $(MAKE) test-integration \
-	  PYTEST_ARGUMENTS='$(patsubst %,tests/integration/maintenance/test_%.py,upgrade release_handover) $(PYTEST_ARGUMENTS)'
+	  PYTEST_ARGUMENTS='$(patsubst %,tests/integration/maintenance/test_%.py,upgrade release_handover inherited_kernel_size) $(PYTEST_ARGUMENTS)'
