@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/context_factory.h"
+#include "base/hash.h"
 #include "etcd/etcd_gateway.h"
 #include "metadata/keys.h"
 
@@ -148,16 +149,24 @@ std::optional<Permissions> inherit_permissions(const std::optional<Permissions>&
   return permissions ? restrict_readers(*permissions, *limit) : limit;
 }
 
+uint64_t hash_name(const EntryName& name) {
+  return std::hash<Hash>()(compute_hash({as_byte_span(std::to_string(name.parent) + "/" + name.name)}));
+}
+
 etcd::Put make_link_put(const HistoryLink& link) {
   etcd::Json json{{"sequence", link.sequence}};
   if (link.permissions) json["permissions"] = encode_permissions(*link.permissions);
+  if (link.name_hash != 0) json["name_hash"] = link.name_hash;
   return {keys::format_history_link(link.owner_id, link.segment_id), json.dump()};
 }
 
 Result<HistoryLink> decode_link(const etcd::KeyValue& key) {
   const InodeId owner_id = TRY(keys::parse_number(key.key, keys::kHistoryLinks));
-  return HistoryLink{owner_id, TRY(keys::parse_number(key.key, keys::format_prefix(keys::kHistoryLinks, owner_id))),
-                     TRY(decode_sequence(key)), TRY(etcd::decode_json(key.value, key.key, decode_permissions))};
+  const InodeId segment_id = TRY(keys::parse_number(key.key, keys::format_prefix(keys::kHistoryLinks, owner_id)));
+  return etcd::decode_json(key.value, key.key, [&](const etcd::Json& json) {
+    return HistoryLink{owner_id, segment_id, json.at("sequence").get<etcd::Sequence>(), decode_permissions(json),
+                       json.value("name_hash", uint64_t{0})};
+  });
 }
 
 std::string encode_trimmed_head(etcd::Sequence sequence) { return encode_sequence(sequence); }

@@ -14,7 +14,10 @@ struct HistoryLink {
   etcd::Sequence sequence = 0;  // Of the rename; it orders the segments.
   // Who could read the segment before the rename. Absent if that preceded format version 4.
   std::optional<Permissions> permissions;
+  // Of the entry at which the segment was replaced. 0 if it is unknown: release 0.5.0 neither writes nor keeps it.
+  uint64_t name_hash = 0;
 };
+uint64_t hash_name(const EntryName& name);
 // Returns the permissions of entries that had `permissions` when a file with `limit` was replaced.
 std::optional<Permissions> inherit_permissions(const std::optional<Permissions>& permissions,
                                                const std::optional<Permissions>& limit);

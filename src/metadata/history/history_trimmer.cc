@@ -66,7 +66,8 @@ class FileTrimmer {
         continue;
       }
       if (removed_ids.contains(link.owner_id)) {
-        batch_.on_success.emplace_back(make_link_put({id_, link.segment_id, link.sequence, link.permissions}));
+        batch_.on_success.emplace_back(
+            make_link_put({id_, link.segment_id, link.sequence, link.permissions, link.name_hash}));
         batch_.on_success.emplace_back(etcd::Delete{keys::format_history_link(link.owner_id, link.segment_id)});
       }
       if (!segment.entries.empty()) TRY(delete_entries(segment));

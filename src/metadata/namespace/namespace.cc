@@ -185,7 +185,7 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
       return make_error(ErrorCode::kIsDirectory, "{} is a directory", quote_name(target.name));
     }
     TRY(replace_link_parent(transaction, *result.target, target.parent, 0));
-    TRY(transaction.drop_link(*result.target, S_ISREG(result.moved.mode) ? result.moved.id : 0));
+    TRY(transaction.drop_link(*result.target, S_ISREG(result.moved.mode) ? result.moved.id : 0, target));
   }
   if (moves_directory) transaction.add_write(etcd::Put{keys::kDirectoryMove});
   result.changes_directory_policy =

@@ -202,7 +202,7 @@ void NamespaceTransaction::put_attributes(Inode& inode) {
   written_inodes_.push_back(inode);
 }
 
-Status NamespaceTransaction::drop_link(Inode& inode, InodeId successor_id) {
+Status NamespaceTransaction::drop_link(Inode& inode, InodeId successor_id, const EntryName& name) {
   if (S_ISDIR(inode.mode)) {
     TRY(require_empty_directory(inode.id));
     add_write(etcd::Delete{keys::format_subdirectory(inode.parent, inode.id)});
@@ -211,8 +211,8 @@ Status NamespaceTransaction::drop_link(Inode& inode, InodeId successor_id) {
   if (S_ISREG(inode.mode) && successor_id != 0) {
     std::optional<Permissions> permissions;
     if (etcd_.get_format_version() >= kMinLinkPermissionsFormatVersion) permissions = inode.get_permissions();
-    TRY(inode.link_count == 0 ? link_history(inode.id, successor_id, permissions)
-                              : copy_history(inode.id, successor_id, permissions));
+    TRY(inode.link_count == 0 ? link_history(inode.id, successor_id, permissions, hash_name(name))
+                              : copy_history(inode.id, successor_id, permissions, hash_name(name)));
     add_write(etcd::Put{keys::format_change(successor_id)});
   } else if (S_ISREG(inode.mode) && inode.link_count == 0) {
     TRY(delete_history(inode.id));
@@ -263,8 +263,8 @@ Status NamespaceTransaction::delete_history(InodeId id) {
 }
 
 Status NamespaceTransaction::link_history(InodeId id, InodeId successor_id,
-                                          const std::optional<Permissions>& permissions) {
-  add_write(make_link_put({successor_id, id, revision_, permissions}));
+                                          const std::optional<Permissions>& permissions, uint64_t name_hash) {
+  add_write(make_link_put({successor_id, id, revision_, permissions, name_hash}));
   const std::vector<etcd::KeyValue> links = TRY(get_history_links(id));
   if (links.empty() || links.size() > kMaxMovedLinkCount) return {};
   for (const etcd::KeyValue& key : links) {
@@ -283,11 +283,11 @@ Status NamespaceTransaction::link_history(InodeId id, InodeId successor_id,
 
 // The copies form a segment under an ID that no inode has.
 Status NamespaceTransaction::copy_history(InodeId id, InodeId successor_id,
-                                          const std::optional<Permissions>& permissions) {
+                                          const std::optional<Permissions>& permissions, uint64_t name_hash) {
   const std::vector<StoredHistoryEntry> history = TRY(read_history(etcd_, id, revision_, context_));
   if (history.empty()) return {};
   const InodeId segment_id = generate_inode_id();
-  add_write(make_link_put({successor_id, segment_id, revision_, permissions}));
+  add_write(make_link_put({successor_id, segment_id, revision_, permissions, name_hash}));
   const auto entries = history | std::views::transform(&StoredHistoryEntry::entry) | std::ranges::to<std::vector>();
   const std::vector<size_t> indexes = rank_entries(entries);
   // A segment is read in the order of its sequences, and the replaced head must come first.
@@ -297,7 +297,7 @@ Status NamespaceTransaction::copy_history(InodeId id, InodeId successor_id,
     const bool is_later = stored.entry.was_head && stored.entry.head.sequence > entries[indexes.front()].head.sequence;
     if (is_later && !later_segment_id) {
       later_segment_id = generate_inode_id();
-      add_write(make_link_put({successor_id, *later_segment_id, revision_ - 1, permissions}));
+      add_write(make_link_put({successor_id, *later_segment_id, revision_ - 1, permissions, name_hash}));
     }
     const std::string commit_id = std::to_string(stored.entry.head.sequence);
     // The chunks of an entry that was trimmed or compacted meanwhile may be gone.

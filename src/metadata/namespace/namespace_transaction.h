@@ -46,9 +46,10 @@ class NamespaceTransaction {
   void put_attributes(Inode& inode);
   // Removes one link, and the inode with its last link. A directory must be empty. If `successor_id` is not 0, that
   // regular file takes the name, and with it the history.
-  Status drop_link(Inode& inode, InodeId successor_id = 0);
+  Status drop_link(Inode& inode, InodeId successor_id = 0, const EntryName& name = {});
   // Continues the history of file `id`, which this transaction has read, in that of another, and leaves it as it is.
-  Status copy_history(InodeId id, InodeId successor_id, const std::optional<Permissions>& permissions);
+  Status copy_history(InodeId id, InodeId successor_id, const std::optional<Permissions>& permissions,
+                      uint64_t name_hash = 0);
   // Keeps a delayed copy of the update from taking a name of `inode` after a later commit to it.
   void order_before_commits(const Inode& inode) {
     if (S_ISREG(inode.mode)) ordered_file_ids_.push_back(inode.id);
@@ -79,7 +80,8 @@ class NamespaceTransaction {
   // Returns the file's first kMaxMovedLinkCount + 1 links.
   Result<std::vector<etcd::KeyValue>> get_history_links(InodeId id);
   Status delete_history(InodeId id);
-  Status link_history(InodeId id, InodeId successor_id, const std::optional<Permissions>& permissions);
+  Status link_history(InodeId id, InodeId successor_id, const std::optional<Permissions>& permissions,
+                      uint64_t name_hash);
 
   etcd::KeyValueStore& etcd_;
   EntryHints& hints_;

@@ -66,10 +66,16 @@ class EventReader {
     return found != query_.entries.end() ? found->second : *tree_.find_entry(path);
   }
 
+  const WatchedTree::Entry& get_directory(std::string_view path) const {
+    return get_entry(path.substr(0, path.rfind('/')));
+  }
+
+  EntryName get_name(std::string_view path) const {
+    return {get_directory(path).id, std::string(path.substr(path.rfind('/') + 1))};
+  }
+
   etcd::Get make_name_get(std::string_view path, etcd::Sequence sequence) const {
-    const size_t slash = path.rfind('/');
-    return {.key = keys::format_entry({get_entry(path.substr(0, slash)).id, std::string(path.substr(slash + 1))}),
-            .revision = sequence};
+    return {.key = keys::format_entry(get_name(path)), .revision = sequence};
   }
 
   PathRead add_gets(std::string_view path, etcd::Transaction& read) const {
@@ -106,7 +112,11 @@ class EventReader {
     RecentHistory segments = TRY(reader.head_inode_id == inode.id ? decode_recent_commits(read, result, inode, reader)
                                                                   : read_single_replacement(read.path, stored, reader));
     if (!segments) segments = TRY(read_history_segments(etcd_, inode.id, query_.sequence, contexts_.make_context()));
-    return add_events(read.path, *segments, list_new_revisions(inode, entry.name_sequence, *segments, reader));
+    const PathName path_name{hash_name(get_name(read.path)), entry.creation_sequence,
+                             get_directory(read.path).name_sequence};
+    const etcd::Sequence first_sequence = remove_foreign_segments(*segments, path_name, reader);
+    return add_events(read.path, *segments,
+                      list_new_revisions(inode, entry.name_sequence, *segments, reader, first_sequence));
   }
 
   Result<bool> check_access(std::string_view path, const Inode& inode) {
@@ -146,7 +156,7 @@ class EventReader {
                                                 const ReaderPosition& reader) {
     const etcd::Sequence rename_sequence = get_entry(path).name_sequence;
     if (reader.head_inode_id == 0 || rename_sequence <= reader.cursor || file.inode.head.sequence > rename_sequence ||
-        file.head_commit_id.empty() || get_entry(path.substr(0, path.rfind('/'))).name_sequence > reader.cursor) {
+        file.head_commit_id.empty() || get_directory(path).name_sequence > reader.cursor) {
       return std::nullopt;
     }
     etcd::Transaction read;

@@ -30,9 +30,9 @@ std::vector<HistoryEntry> list_heads(const Inode& file, std::span<const HistoryS
 // For a replaced file, the history has only a lower bound of the rename that gave it the path. So a reader can be taken
 // to have one revision too many, and none is ever repeated.
 std::vector<PathRevision> assign_positions(std::span<const HistoryEntry> heads, InodeId file_id,
-                                           etcd::Sequence name_sequence) {
+                                           etcd::Sequence name_sequence, etcd::Sequence first_sequence) {
   std::vector<PathRevision> revisions;
-  etcd::Sequence start_sequence = 0;  // From which the inode of `entry` had the path.
+  etcd::Sequence start_sequence = first_sequence;  // From which the inode of `entry` had the path.
   for (const HistoryEntry& entry : heads) {
     if (!revisions.empty() && revisions.back().entry.inode_id != entry.inode_id) {
       start_sequence = std::max(revisions.back().entry.end_sequence, revisions.back().position);
@@ -63,9 +63,30 @@ bool is_head_of_reader(const HistoryEntry& entry, std::span<const HistorySegment
 
 }  // namespace
 
+// A segment from before the directory had its path was at this path only in a directory that an edit has replaced, or
+// if a metadata restore has rewritten the entries. The reader's revision is the evidence for that.
+etcd::Sequence remove_foreign_segments(std::vector<HistorySegment>& segments, const PathName& name,
+                                       ReaderPosition reader) {
+  const auto has_head_of_reader = [&](const HistorySegment& segment) {
+    return std::ranges::any_of(segment.entries, [&](const StoredHistoryEntry& stored) {
+      return stored.entry.head.sequence == reader.head_sequence;
+    });
+  };
+  const bool continues_reader = std::ranges::any_of(segments, has_head_of_reader);
+  std::erase_if(segments, [&](const HistorySegment& segment) {
+    const HistoryLink& link = segment.link;
+    if (link.name_hash == 0 || has_head_of_reader(segment)) return false;
+    return link.sequence >= name.directory_sequence ? link.name_hash != name.hash : !continues_reader;
+  });
+  const etcd::Sequence first_sequence = std::max(name.creation_sequence, name.directory_sequence);
+  return !continues_reader && first_sequence <= segments.back().link.sequence ? first_sequence : 0;
+}
+
 std::vector<PathRevision> list_new_revisions(const Inode& file, etcd::Sequence name_sequence,
-                                             std::span<const HistorySegment> segments, ReaderPosition reader) {
-  const std::vector<PathRevision> revisions = assign_positions(list_heads(file, segments), file.id, name_sequence);
+                                             std::span<const HistorySegment> segments, ReaderPosition reader,
+                                             etcd::Sequence first_sequence) {
+  const std::vector<PathRevision> revisions =
+      assign_positions(list_heads(file, segments), file.id, name_sequence, first_sequence);
   auto next = std::ranges::find_if(
       revisions, [&](const PathRevision& revision) { return is_head_of_reader(revision.entry, segments, reader); });
   std::optional<HistoryEntry> previous;

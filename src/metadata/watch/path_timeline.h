@@ -21,9 +21,23 @@ struct ReaderPosition {
   InodeId head_inode_id = 0;
 };
 
+// The entry that a path leads to now.
+struct PathName {
+  uint64_t hash = 0;  // See hash_name().
+  etcd::Sequence creation_sequence = 0;
+  etcd::Sequence directory_sequence = 0;  // Since which its directory has had its path.
+};
+
+// Removes the segments that were replaced under another path, before their file came to this one. Returns a lower
+// bound of the sequence from which the oldest remaining one had the path.
+etcd::Sequence remove_foreign_segments(std::vector<HistorySegment>& segments, const PathName& name,
+                                       ReaderPosition reader);
+
 // Returns the revisions that the reader lacks, oldest first, with positions after its cursor. The path has led to
-// `file` since `name_sequence`, and `segments` are that file's.
+// `file` since `name_sequence`, and `segments` are that file's. `first_sequence` is the result of
+// remove_foreign_segments().
 std::vector<PathRevision> list_new_revisions(const Inode& file, etcd::Sequence name_sequence,
-                                             std::span<const HistorySegment> segments, ReaderPosition reader);
+                                             std::span<const HistorySegment> segments, ReaderPosition reader,
+                                             etcd::Sequence first_sequence = 0);
 
 }  // namespace sparsefs::metadata

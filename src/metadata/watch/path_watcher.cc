@@ -1,9 +1,16 @@
 #include "metadata/watch/path_watcher.h"
 
 #include "etcd/compaction_hold.h"
+#include "metadata/edit/replacement_marks.h"
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
+namespace {
+
+constexpr Duration kRootCheckInterval = std::chrono::seconds(10);
+constexpr Duration kRootCheckTimeout = std::chrono::seconds(2);
+
+}  // namespace
 
 PathWatcher::PathWatcher(etcd::KeyValueStore& etcd, ChangeFeeds& feeds, InodeId root_id, std::string target,
                          std::optional<ReaderPosition> start, MemoryCheck reserve_memory)
@@ -34,7 +41,20 @@ void PathWatcher::wait_for_change(const CallContext& context) {
   }
 }
 
+// No feed has the name of the root, which can be the volume of a container. A failed read waits for the next check.
+Status PathWatcher::check_root(const CallContext& context) {
+  const InodeId root_id = tree_.find_entry("")->id;
+  if (root_id == kRootInodeId || SteadyClock::now() < root_check_time_) return {};
+  root_check_time_ = make_deadline(kRootCheckInterval);
+  const auto attributes = etcd_.get(keys::format_attributes(root_id), context);
+  if (!attributes || (*attributes && !is_replaced(etcd_, root_id, 0, context).value_or(false))) return {};
+  return make_error(ErrorCode::kNotFound,
+                    "the highest directory that the watch can open, such as the volume of a container, was removed, or "
+                    "replaced by an edit");
+}
+
 Result<std::vector<WatchEvent>> PathWatcher::read_events(const AccessCheck& can_access, const CallContext& context) {
+  TRY(check_root(context.with_timeout(kRootCheckTimeout)));
   wait_for_change({});
   if (invalidation_.is_empty()) return {};
   if (!invalidation_.subtrees.contains("")) {

@@ -24,10 +24,11 @@ class PathWatcher {
   void wait_for_change(const CallContext& context);
   // Returns the next events, ordered by position, once the metadata log has confirmed them. It leaves out the files
   // that `can_access` refuses, and fails with kPermissionDenied if it refuses the target. After an error, the next call
-  // has those events.
+  // has those events. Fails with kNotFound within seconds of the removal or replacement of the directory `root_id`.
   Result<std::vector<WatchEvent>> read_events(const AccessCheck& can_access, const CallContext& context);
 
  private:
+  Status check_root(const CallContext& context);
   Result<std::vector<WatchEvent>> read_whole_tree(const AccessCheck& can_access, const CallContext& context);
   // Moves the cursor to `sequence`.
   Result<std::vector<WatchEvent>> read_changes(etcd::Sequence sequence, const AccessCheck& can_access,
@@ -42,6 +43,7 @@ class PathWatcher {
   // What has changed from the cursor until `feed_sequence_`.
   WatchedTree::Invalidation invalidation_{.subtrees = {""}};
   etcd::Sequence feed_sequence_ = 0;
+  Deadline root_check_time_;
 };
 
 }  // namespace sparsefs::metadata

@@ -42,8 +42,12 @@ struct SubtreeReader {
     const EntryRecord record = TRY(decode_entry(key));
     const std::string path = parent_path + "/" + key.key.substr(keys::format_entry({parent.id, ""}).size());
     const WatchedTree::Entry* const known = tree.find_entry(path);
-    const Entry entry{record.id, record.is_directory, std::max(parent.name_sequence, key.mod_revision),
-                      known != nullptr ? known->head_sequence : 0, known != nullptr ? known->head_inode_id : 0};
+    const Entry entry{record.id,
+                      record.is_directory,
+                      std::max(parent.name_sequence, key.mod_revision),
+                      known != nullptr ? known->head_sequence : 0,
+                      known != nullptr ? known->head_inode_id : 0,
+                      key.create_revision};
     const auto added = entries.insert_or_assign(path, entry).first;
     if (record.is_directory) unread_directories.push_back(&*added);
     if (entries.size() > max_entry_count) {

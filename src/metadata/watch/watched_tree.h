@@ -19,9 +19,10 @@ class WatchedTree {
   struct Entry {
     InodeId id = 0;
     bool is_directory = false;
-    etcd::Sequence name_sequence = 0;  // The last change of any component of the path.
-    etcd::Sequence head_sequence = 0;  // Of the last revision that the path had, or 0 if that is unknown.
-    InodeId head_inode_id = 0;         // The same for its inode.
+    etcd::Sequence name_sequence = 0;      // The last change of any component of the path.
+    etcd::Sequence head_sequence = 0;      // Of the last revision that the path had, or 0 if that is unknown.
+    InodeId head_inode_id = 0;             // The same for its inode.
+    etcd::Sequence creation_sequence = 0;  // Of its entry, which a rename over it keeps.
   };
   using Entries = std::map<std::string, Entry, std::less<>>;
 

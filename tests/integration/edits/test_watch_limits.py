@@ -2,14 +2,17 @@
 
 import errno
 import os
+import subprocess
+import sys
 
 import pytest
 
 import sparsefs
 from harness.cluster import wait_until
 from support.backups import lose_etcd_disks, restore_metadata
-from support.edits import write_at
+from support.edits import PACKAGE_DIRECTORY, write_at
 from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno
+from support.users import requires_root
 
 
 def start_watch(path, since=None):
@@ -18,6 +21,12 @@ def start_watch(path, since=None):
 
 def get_head(path):
     return sparsefs.log(path)[0].sequence
+
+
+def save_by_rename(path, contents):
+    path.with_suffix(".tmp").write_bytes(contents)
+    path.with_suffix(".tmp").rename(path)
+    return get_head(path)
 
 
 def test_rename_that_a_recovery_undoes_is_not_reported(start_cluster):
@@ -66,6 +75,50 @@ def test_tree_with_long_paths_is_refused(testbed):
     testbed.is_cluster_reusable = False
     with expect_errno(errno.EFBIG):
         start_watch(testbed.local / name)
+
+
+@requires_root
+@pytest.mark.parametrize("client", ["command", "package"])
+def test_watch_of_a_volume_fails_once_an_edit_has_replaced_it(testbed, tmp_path, client):
+    (testbed.remote / "model").mkdir()
+    (testbed.remote / "model/weights").write_bytes(b"1")
+    source = "import sys, sparsefs; watch = sparsefs.watch(sys.argv[1]); print('watching', flush=True); next(watch)"
+    command = [testbed.cluster.binary, "watch"] if client == "command" else [sys.executable, "-B", "-c", source]
+    script = 'mount --bind "$1" "$2" && volume=$2 && shift 2 && exec "$@" "$volume"'
+    with subprocess.Popen(
+        ["unshare", "--mount", "sh", "-c", script, "sh", testbed.local / "model", tmp_path, *command],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        env={**os.environ, "PYTHONPATH": str(PACKAGE_DIRECTORY)},
+    ) as watcher:
+        try:
+            assert watcher.stdout.readline().startswith("watching")
+            with sparsefs.edit(testbed.remote / "model") as copy:
+                (copy / "weights").write_bytes(b"2")
+            assert "replaced by an edit" in watcher.communicate(timeout=TIMEOUT_SECONDS)[0]
+        finally:
+            watcher.kill()
+
+
+@pytest.mark.parametrize("has_target", [False, True])
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_moved_file_brings_no_revisions_of_its_former_path(testbed, has_target, is_resumed):
+    for name in ("candidates", "served"):
+        (testbed.remote / name).mkdir()
+    candidate, served = testbed.remote / "candidates/model", testbed.remote / "served/model"
+    since = save_by_rename(served if has_target else served.with_name("other"), b"served")
+    with start_watch(testbed.local / "served") as live_watch:
+        for contents in (b"rejected 1", b"rejected 2", b"accepted"):
+            accepted = save_by_rename(candidate, contents)
+        candidate.rename(served)
+        later = save_by_rename(served, b"later")
+        with start_watch(testbed.local / "served", since) if is_resumed else live_watch as watch:
+            sequences = [next(watch).sequence]
+            while sequences[-1] != later:
+                sequences.append(next(watch).sequence)
+    # The first file has got its name after its commit, and so after the cursor.
+    assert [sequence for sequence in sequences if sequence != since] == [accepted, later]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/directory-watch-repeats-after-recovery.md")
