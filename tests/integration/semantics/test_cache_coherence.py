@@ -13,6 +13,7 @@ import pytest
 
 from harness.cluster import wait_until
 from support.file_model import (
+    HAS_BACKING_MOUNT,
     KIB,
     MIB,
     BackgroundCall,
@@ -33,6 +34,10 @@ from support.users import FIRST_UID, UserProcess, create_owned_file, requires_ro
 
 SYS_PWRITEV2, RWF_APPEND, RWF_NOAPPEND = 328, 0x10, 0x20
 ROW = b"step=1000 loss=0.25\n" * 256
+
+fails_with_one_mount = pytest.mark.xfail(
+    not HAS_BACKING_MOUNT, strict=True, reason="journal/bugs/orphan-and-mapping-hide-new-revision.md"
+)
 
 
 def test_stores_reach_a_range_that_both_hosts_have_written(testbed):
@@ -118,7 +123,7 @@ def test_explicit_mtime_outlasts_the_writeback_of_earlier_stores(testbed):
     [
         pytest.param("O_PATH", os.O_RDONLY, id="O_PATH"),
         pytest.param("revoked", os.O_RDONLY, id="revoked"),
-        pytest.param("revoked", os.O_RDWR, id="revoked_with_the_same_mode", marks=requires_backing_mount),
+        pytest.param("revoked", os.O_RDWR, id="revoked_with_the_same_mode", marks=fails_with_one_mount),
     ],
 )
 def test_unusable_descriptor_and_private_mapping_hide_no_revision(testbed, bystander, mapping_flags):
