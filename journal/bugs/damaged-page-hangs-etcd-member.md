@@ -1,6 +1,6 @@
 # A damaged page hangs a running etcd member
 
-A language model found this, on real processes. It is open.
+A language model found this, on real processes.
 
 ## How it showed
 
@@ -17,6 +17,13 @@ held. `check_consistency` then gives `kUnknown` for ever, and the supervisor ign
 status names a leader. `find_member_with_leader` always returns the first such member, so a starting member can keep
 asking the hung one.
 
+## Fix
+
+The supervisor restarts an etcd that has answered no request for its status for a whole `consistency_check_interval`. The start then finds the damage. The default of 10 minutes
+is far beyond an overload or a defragmentation, and is also how long the member stays hung. A starting member asks a random member that has a leader.
+
+A first attempt compared the committed index with the applied one. It never acted, because the status hangs too once the member has met a write.
+
 ## Test
 
-`test_running_member_with_a_damaged_page_is_restarted` in `tests/integration/faults/test_damaged_members.py`, a strict `xfail`.
+`test_running_member_with_a_damaged_page_is_restarted` in `tests/integration/faults/test_damaged_members.py`.

@@ -10,6 +10,8 @@ constexpr Duration kMinRetryDelay = std::chrono::seconds(1);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(16);
 // After a full stop exactly a quorum starts, which must run until the other members have caught up.
 constexpr Duration kCatchUpTimeout = std::chrono::minutes(2);
+// A pause of the whole machine fails only one request.
+constexpr size_t kMinFailedStatusCount = 5;
 
 }  // namespace
 
@@ -18,6 +20,18 @@ void ConsistencyMonitor::record_start() {
   next_check_time_ = start_time_;
   retry_delay_ = kMinRetryDelay;
   published_divergence_.reset();
+  failed_status_count_ = 0;
+}
+
+Status ConsistencyMonitor::check_liveness(bool has_status) {
+  failed_status_count_ = has_status ? 0 : failed_status_count_ + 1;
+  if (failed_status_count_ == 1) first_failure_time_ = environment_.clock.now();
+  if (failed_status_count_ < kMinFailedStatusCount ||
+      environment_.clock.now() < first_failure_time_ + environment_.options.consistency_check_interval) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "etcd has answered none of {} requests for its status",
+                    failed_status_count_);
 }
 
 Status ConsistencyMonitor::check_if_due() {

@@ -14,6 +14,9 @@ class ConsistencyMonitor {
   void record_start();
   // Call it regularly while etcd has a leader. Fails with kUnavailable if etcd must stop.
   Status check_if_due();
+  // Call it after each request for the status of a running etcd. Fails with kUnavailable if none has succeeded for a
+  // whole interval between checks. A hash that meets a damaged page leaves etcd in that state.
+  Status check_liveness(bool has_status);
   // Whether a check has found that a majority has other data, since the last clear_divergence().
   bool has_diverged() const { return has_diverged_; }
   void clear_divergence() { has_diverged_ = false; }
@@ -24,6 +27,8 @@ class ConsistencyMonitor {
   void publish_divergence();
 
   const MemberEnvironment& environment_;
+  size_t failed_status_count_ = 0;  // In a row.
+  Deadline first_failure_time_;
   Deadline start_time_;
   Deadline next_check_time_;
   Duration retry_delay_{};

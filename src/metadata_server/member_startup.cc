@@ -4,6 +4,7 @@
 
 #include "metadata_server/consistency_check.h"
 #include "metadata_server/etcd_arguments.h"
+#include "net/retry.h"
 
 namespace sparsefs::metadata_server {
 namespace {
@@ -110,9 +111,12 @@ class MemberStartup {
            state_.cluster_id != cluster_id;
   }
 
-  // The status is local, so it fails fast where a barrier would wait for its timeout.
+  // The status is local, so it fails fast where a barrier would wait for its timeout. A member that applies
+  // nothing has a status too, so the choice varies.
   std::optional<std::string> find_member_with_leader(const ClusterView& view) const {
-    for (const std::string& address : view.client_addresses) {
+    std::vector<std::string> addresses(view.client_addresses.begin(), view.client_addresses.end());
+    std::ranges::shuffle(addresses, net::get_jitter_generator());
+    for (const std::string& address : addresses) {
       const auto status = etcd::EtcdAdmin(environment_.http, address).get_status(make_context(kProbeTimeout / 4));
       if (status && status->leader_id != 0 && !status->is_learner) return address;
     }

@@ -164,6 +164,7 @@ class Supervisor {
       TRY(check_recovery_request());
       if (environment_.clock.now() < next_status_time) continue;
       auto status = self_.get_status(environment_.make_context(kProbeTimeout));
+      TRY(consistency_.check_liveness(status.has_value()));
       publish_fullness(status);
       // Maintenance and operators defragment too.
       TRY(sync_replaced_database());

@@ -44,7 +44,6 @@ def zero_marked_pages(path):
             os.pwrite(file.fileno(), bytes(PAGE_SIZE), match.start() // PAGE_SIZE * PAGE_SIZE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/damaged-page-hangs-etcd-member.md")
 def test_running_member_with_a_damaged_page_is_restarted(start_members):
     cluster, etcd = start_members(consistency_check_interval="1s")
     path = store_marker(cluster, etcd, "meta-0")
@@ -52,7 +51,13 @@ def test_running_member_with_a_damaged_page_is_restarted(start_members):
     cluster.pause("meta-0")
     zero_marked_pages(path)
     cluster.resume("meta-0")
-    wait_until(lambda: etcd_pid not in list_child_pids(supervisor_pid), "the stop of etcd", timeout=10, interval=0.5)
+
+    def write_and_check_stop():
+        etcd.write_keys("meta-1", 1)  # The member hangs at its first write after the hash.
+        return etcd_pid not in list_child_pids(supervisor_pid)
+
+    wait_until(write_and_check_stop, "the stop of etcd", timeout=120, interval=0.5)
+    etcd.assert_complete()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/removed-diverged-member-fails-status.md")
