@@ -1,12 +1,10 @@
-# A full store refuses the policy that would free it
+# A full store refused the policy that would free it
 
-**Open.** Found by a language model that tested [the confirmation of every update](updates-return-before-the-log-has-them.md). A regression: release 0.5.0 frees the space.
+Found by a language model that tested [the confirmation of every update](updates-return-before-the-log-has-them.md), which had caused it. Once the log had no room,
+`sparsefs policy set DIRECTORY keep_for=inherit` failed before it reached the subdirectories, so `gc` freed nothing. `sparsefs retention --keep 1` applied, but exited with 1.
 
-A directory with `keep_for=1h` filled the store with old revisions. Once the log had no room either, `sparsefs policy set DIRECTORY keep_for=inherit` failed with
-`the metadata log has not confirmed an update`, also when repeated, and `gc --keep 1` dropped nothing in the subdirectories. The policy takes precedence over `gc --keep`, so only the
-removal of files frees space. A bucket that refuses every put shows it at once. Store nodes of 32 MiB showed it after 160 updates of 4 KB.
-`sparsefs retention --keep 1` exits with 1 too, although it applies.
+**Cause.** Only the removal of a name could succeed unconfirmed.
 
-**Cause.** Only a removal may succeed unconfirmed. The first update of `policy set` applies in etcd and returns the error of its confirmation, which ends the walk of the tree.
+**Fix.** A change of the retention counts as a removal, and so does a `policy set` that has only `keep_` values.
 
-**Test.** `test_removal_of_keep_for_frees_a_full_store`, an expected failure.
+**Test.** `test_removal_of_keep_for_frees_a_full_store`.

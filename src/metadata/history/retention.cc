@@ -6,7 +6,6 @@
 #include "etcd/etcd_gateway.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
-#include "metadata/log_keys.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -128,7 +127,8 @@ Result<std::optional<RetentionSetting>> read_retention(etcd::KeyValueStore& etcd
 Status set_retention(etcd::KeyValueStore& etcd, uint64_t keep_revisions, const CallContext& context) {
   TRY(validate_keep_revisions(keep_revisions, "keep_revisions"));
   TRY(update_retention(etcd, [&](const auto&) { return RetentionSetting{keep_revisions, Source::kCommand}; }, context));
-  TRY(confirm_updates(etcd, context));
+  // A lower retention removes revisions, which may be the only way to free a full store.
+  TRY(etcd.execute({.confirmed_branch = etcd::Branch::kBoth, .is_removal = true}, context));
   return {};
 }
 

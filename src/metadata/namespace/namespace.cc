@@ -203,6 +203,10 @@ Result<Inode> plan_policy_change(NamespaceTransaction& transaction, InodeId id, 
                       inode.uid, caller_uid);
   }
   transaction.record_inode_change(id);
+  // A lower retention removes revisions, which may be the only way to free a full store.
+  if (std::ranges::all_of(values, [](const auto& entry) { return entry.first.starts_with("keep_"); })) {
+    transaction.mark_as_removal();
+  }
   if (find_reference_directory(inode)) {
     set_published_policy(inode, TRY(assign_policy_values(get_published_policy(inode), values)));
   } else {

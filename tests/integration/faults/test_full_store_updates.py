@@ -14,7 +14,6 @@ def refuse_puts_as_full(request):
     return (507, format_error_document("XMinioStorageFull")) if request.method == "PUT" else None
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/full-store-refuses-lower-retention.md")
 def test_removal_of_keep_for_frees_a_full_store(start_s3_cluster, minio, prefix, proxy):
     cluster = start_s3_cluster(mounts=1)
     directory = cluster.mounts[0] / "run"
@@ -25,7 +24,8 @@ def test_removal_of_keep_for_frees_a_full_store(start_s3_cluster, minio, prefix,
     (directory / "shards/model").write_bytes(os.urandom(4096))
     proxy.intercept = refuse_puts_as_full
     try:
-        cluster.run("policy", "set", directory, "keep_for=inherit", check=False)
+        cluster.run("policy", "set", directory, "keep_for=inherit")
+        cluster.run_with_config("retention", "--keep", 1)
         cluster.run_with_config("gc", "--keep", 1)
     finally:
         proxy.intercept = lambda request: None
