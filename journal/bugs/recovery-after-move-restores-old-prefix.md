@@ -6,7 +6,8 @@
 
 **Cause.** The old prefix kept a valid log, and only etcd knew of the move.
 
-**Fix.** The old prefix gets the object `moved.json` with the sequence of the move, and a recovery refuses a log that is older than that. So a move back or a cancelled move needs no cleanup.
+**Fix.** The old prefix gets an object with the sequence of the move, and a recovery refuses a log that is older than that. So a move back or a cancelled move needs no cleanup.
 The process that moves writes it if the endpoint is the same, and so does any process that still has the old settings. If neither can, the old prefix stays unmarked.
+Nor is it refused after a move by a recovery, which [cannot be told from a test](recovery-of-a-copy-marks-the-original-as-moved.md).
 
 **Test.** `test_recovery_refuses_the_prefix_from_before_a_move` and `test_recovery_accepts_the_prefix_after_a_move_back`.

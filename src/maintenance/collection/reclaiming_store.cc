@@ -47,8 +47,10 @@ Status ReclaimingStore::run_put(const std::function<Status()>& put, const CallCo
   for (int count = 0; count < kMaxRequestCount; ++count) {
     request_count.Increment();
     if (metadata::request_space(etcd_, kAcceptanceTimeout, context.with_timeout(kCollectionTimeout)) != true) break;
-    status = put();
-    if (!has_error_code(status, ErrorCode::kNoSpace)) return status;
+    Status retry_status = put();
+    // The collection may have left too little time for the store to refuse again.
+    if (has_error_code(retry_status, ErrorCode::kUnavailable) && context.is_expired()) break;
+    if (!has_error_code(retry_status, ErrorCode::kNoSpace)) return retry_status;
   }
   next_request_time_ = make_deadline(kPauseAfterFailure);
   return status;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "etcd/log_record.h"
+#include "maintenance/collection/mark.h"
 #include "maintenance/recovery/catalog_restore.h"
 #include "maintenance/recovery/stored_backup.h"
 #include "metadata/format_version.h"
@@ -89,13 +90,17 @@ class MetadataRestore {
   Status check_prefix_not_left(RecoveryStore& store) {
     const store::S3Options& options = environment_.store.s3.value();
     const CallContext context = contexts_.make_context();
-    const auto notice = TRY(store::read_move_notice(*TRY(store::open_s3_bucket(options, context)), context));
-    if (!notice || TRY(read_log_state(*store.anchor, context)).state.last_record.sequence >= notice->sequence)
-      return {};
+    const Result<VersionedLogState> log = read_log_state(*store.anchor, context);
+    if (!log && is_loss(log.error())) return {};  // The restore reports that, with its remedy.
+    const LogState state = TRY(log).state;
+    const auto bucket = TRY(store::open_s3_bucket(options, context));
+    const auto notice = TRY(store::read_move_notice(*bucket, state.generation_id, context));
+    if (!notice || state.last_record.sequence >= notice->sequence) return {};
     return make_error(ErrorCode::kConflict,
                       "nothing was restored, because {} is an outdated copy: the cluster has moved to {}. Check "
                       "s3.endpoint, s3.bucket and s3.prefix. To give up every later commit, delete the object {}",
-                      options.format_location(), notice->destination, store::kMoveNoticeKey);
+                      options.format_location(), notice->destination,
+                      store::format_move_notice_key(state.generation_id));
   }
 
   Result<bool> has_running_node(const metadata::BackupContents& backup) {

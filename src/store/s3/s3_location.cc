@@ -128,7 +128,7 @@ void S3Location::notify_previous_prefix(const std::string& previous_name, const 
   const S3Options previous = replace_location(options_, previous_name);
   if (format_name(previous) != previous_name) return;
   if (const auto bucket = open_s3_bucket(previous, context)) {
-    write_move_notice(**bucket, {record.name, record.mod_revision}, context);
+    write_move_notice(**bucket, etcd_, {record.name, record.mod_revision}, context);
   }
 }
 
@@ -147,7 +147,7 @@ Result<S3Location::Record> S3Location::read_verified_record(const CallContext& c
   if (const MutexLock lock(mutex_); record.object_key == verified_object_key_) is_verified = true;
   if (!is_verified && !TRY(has_object(record.object_key, 0, record.name, context))) {
     if (notified_sequence_.exchange(record.mod_revision) != record.mod_revision) {
-      write_move_notice(bucket_, {record.name, record.mod_revision}, context);
+      write_move_notice(bucket_, etcd_, {record.name, record.mod_revision}, context);
     }
     return make_error(ErrorCode::kConflict,
                       "{} is an outdated copy, because the cluster has moved to {}: check s3.endpoint, s3.bucket and "

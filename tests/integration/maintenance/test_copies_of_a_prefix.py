@@ -11,7 +11,6 @@ from support.maintenance_support import assert_committed
 from support.s3_fixtures import copy_prefix
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/recovery-of-a-copy-marks-the-original-as-moved.md")
 def test_recovery_of_a_copy_leaves_the_original_recoverable(start_s3_cluster, minio, prefix, tmp_path):
     cluster = start_s3_cluster(mounts=1)
     publish_file(cluster.mounts[0] / "model", MIB)
