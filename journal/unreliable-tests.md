@@ -38,6 +38,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | `test_mount_forgets_idle_files...` fetched 1 to 5 blocks again in 3 of 12 runs | The test machine's kernel reclaims idle clean pages although memory is free | It and four tests of `test_changed_pages.py` hold their pages in pipes (`pin_cached_pages`). Their limits are the same |
 | `test_mount_that_starts_before_the_store_nodes...` got another refusal in 9 of 74 runs | With the log, a backup no longer waits for the nodes' copies of the placement map | It and two other tests wait for those copies |
 | 13 tests compare exact counters of a shared mount; none was seen to fail | An earlier test's background commit could change them | The teardown of `testbed` waits until no mount has an open file |
+| `test_promises_hold_under_faults` on S3 rejected a valid revision once | A session truncated twice to one size, and the oracle counted both truncations into the first revision's cut | A later one counts only if no write before it would be visible |
 
 ## Two store nodes that ended with no log line
 

@@ -85,9 +85,21 @@ class SessionModel:
             for m in self.mutations
             if m.stamp in stamps and any(stamp == m.stamp for _, _, stamp in content.iterate_extents(m.low, m.high))
         }
-        cut.update(m for m in self.mutations if m.low is None and m.high == content.size)
+        last_write_start = max(mutation.start for mutation in cut)
+        truncations = [m for m in self.mutations if m.low is None and m.high == content.size]
+        # Of two truncations to one size, the later is not included if a write before it would be visible.
+        cut.update(truncations[:1], (m for m in truncations if not self._has_surviving_write(last_write_start, m)))
         last_start = max(mutation.start for mutation in cut)
         return frozenset(cut.union(m for m in self.mutations if m.end < last_start))
+
+    def _has_surviving_write(self, start: float, truncation: Mutation) -> bool:
+        """Whether a write that began after `start` was acknowledged before `truncation`, and is not cut off."""
+        mutations = [m for m in self.mutations if start < m.start and m.end < truncation.start] + [truncation]
+        return any(
+            all(write.low < m.high for m in mutations if m.low is None and m.start > write.start)
+            for write in mutations
+            if write.low is not None
+        )
 
     def list_possible_cuts(self, start: float, end: float, reader: "SessionModel") -> set[frozenset[Mutation]]:
         """Returns the cuts between `start` and `end` that differ in what `reader` can have observed of them."""

@@ -21,7 +21,8 @@ struct Location {
 struct FilesystemState {
   std::map<std::string_view, InodeId> entries;  // By key.
   std::map<InodeId, Location> locations;        // Of one link.
-  std::map<InodeId, HistoryEntry> heads;
+  std::map<InodeId, etcd::Sequence> head_sequences;
+  std::map<InodeId, std::map<std::string, etcd::Sequence>> last_commits;  // Of each host, as far as retained.
   std::vector<UnsyncedWrite> marks;
 };
 
@@ -32,9 +33,14 @@ Result<FilesystemState> decode_state(std::span<const etcd::Put> durable_keys) {
       const EntryRecord entry = TRY(decode_entry({key.key, key.value}));
       state.entries[key.key] = entry.id;
       state.locations[entry.id] = {TRY(keys::parse_number(key.key, keys::kEntries)), entry.is_directory};
-    } else if (key.key.starts_with(keys::kInodes) && keys::is_head_or_history_entry(key.key)) {
-      const InodeId id = TRY(keys::parse_number(key.key, keys::kInodes));
-      state.heads.emplace(id, TRY(decode_commit({key.key, key.value})).entry);
+    } else if (keys::is_head_or_history_entry(key.key)) {
+      const bool is_head = key.key.starts_with(keys::kInodes);
+      const InodeId id = TRY(keys::parse_number(key.key, is_head ? keys::kInodes : keys::kHistories));
+      const HistoryEntry entry = TRY(decode_commit({key.key, key.value})).entry;
+      if (is_head) state.head_sequences[id] = entry.head.sequence;
+      if (!entry.was_head) continue;
+      etcd::Sequence& last_sequence = state.last_commits[id][entry.host];
+      last_sequence = std::max(last_sequence, entry.head.sequence);
     } else if (key.key.ends_with(kHostSuffix)) {
       if (auto mark = TRY(try_decode_unsynced_write({key.key, key.value}))) state.marks.push_back(*std::move(mark));
     }
@@ -43,8 +49,8 @@ Result<FilesystemState> decode_state(std::span<const etcd::Put> durable_keys) {
 }
 
 etcd::Sequence get_head_sequence(const FilesystemState& state, InodeId id) {
-  const auto found = state.heads.find(id);
-  return found == state.heads.end() ? 0 : found->second.head.sequence;
+  const auto found = state.head_sequences.find(id);
+  return found == state.head_sequences.end() ? 0 : found->second;
 }
 
 }  // namespace
@@ -82,11 +88,13 @@ Result<std::vector<etcd::Put>> make_rollback_marks(std::span<const etcd::Put> pr
     if (restored_id != id) {
       add_mark(TRY(keys::parse_number(key, keys::kEntries)), std::string(kHostSuffix), rollback_sequence);
     }
-    const auto undone = present.heads.find(id);
-    if (undone == present.heads.end()) continue;
+    const auto commits = present.last_commits.find(id);
+    if (commits == present.last_commits.end()) continue;
     for (const InodeId file_id : {id, restored_id}) {
-      if (restored.heads.contains(file_id) && undone->second.head.sequence > get_head_sequence(restored, file_id)) {
-        add_mark(file_id, undone->second.host + std::string(kHostSuffix), rollback_sequence);
+      for (const auto& [host_name, sequence] : commits->second) {
+        if (restored.head_sequences.contains(file_id) && sequence > get_head_sequence(restored, file_id)) {
+          add_mark(file_id, host_name + std::string(kHostSuffix), rollback_sequence);
+        }
       }
     }
   }

@@ -362,3 +362,18 @@ def test_fault_of_one_server_explains_no_error(name, expected_rules):
     assert (
         find_violated_rules(calls, revisions, faults=[create_call(200, "fault", 30, 33, name=name)]) == expected_rules
     )
+
+
+@pytest.mark.parametrize(("revision_count", "expected_rules"), [(2, set()), (1, {"flush-commits"})])
+def test_two_truncations_to_one_size_belong_to_their_own_revisions(revision_count, expected_rules):
+    calls = [
+        create_call(1, "open", 0, session=1),
+        create_write(2, 1, 2, 3, 0, 10),
+        create_call(3, "truncate", 4, session=1, size=8),
+        create_call(4, "fsync", 6, session=1, is_flush=True),
+        create_write(5, 1, 8, 9, 4, 9),
+        create_call(6, "truncate", 10, session=1, size=8),
+        create_call(7, "close", 12, session=1, is_flush=True, is_last=True),
+    ]
+    revisions = [[(0, 8, 2)], [(0, 4, 2), (4, 8, 5)]][:revision_count]
+    assert find_violated_rules({call["id"]: call for call in calls}, revisions) == expected_rules

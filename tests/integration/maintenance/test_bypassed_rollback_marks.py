@@ -9,7 +9,7 @@ from support.backups import restore_metadata, take_backup
 from support.file_model import get_errno
 from support.jobs import sync_path
 
-pytestmark = pytest.mark.xfail(strict=False, reason="journal/bugs/rollback-marks-are-bypassed.md")
+is_open = pytest.mark.xfail(strict=True, reason="journal/bugs/rollback-marks-are-bypassed.md")
 
 
 @pytest.fixture
@@ -27,6 +27,7 @@ def append_row(path, row):
         os.fsync(file)
 
 
+@is_open
 def test_edit_or_rename_of_a_directory_fails_if_a_shard_was_undone(cluster):
     (directory := cluster.mounts[0] / "step.tmp").mkdir()
     backup_id = take_backup(cluster)
@@ -36,6 +37,7 @@ def test_edit_or_rename_of_a_directory_fails_if_a_shard_was_undone(cluster):
     assert edit.returncode != 0 or get_errno(directory.rename, directory.with_name("step")) == errno.EIO
 
 
+@is_open
 def test_fsync_after_a_closed_delta_reports_the_undone_save(cluster):
     (path := cluster.mounts[0] / "model").write_bytes(b"step 1")
     backup_id = take_backup(cluster)

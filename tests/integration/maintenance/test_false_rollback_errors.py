@@ -7,7 +7,7 @@ import pytest
 from support.backups import list_backups, restore_metadata, take_backup
 from support.file_model import get_errno
 
-pytestmark = pytest.mark.xfail(strict=False, reason="journal/bugs/rollback-gives-false-errors.md")
+pytestmark = pytest.mark.xfail(strict=True, reason="journal/bugs/rollback-gives-false-errors.md")
 
 
 @pytest.fixture
