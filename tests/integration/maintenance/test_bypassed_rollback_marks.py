@@ -27,7 +27,6 @@ def append_row(path, row):
         os.fsync(file)
 
 
-@is_open
 def test_edit_or_rename_of_a_directory_fails_if_a_shard_was_undone(cluster):
     (directory := cluster.mounts[0] / "step.tmp").mkdir()
     backup_id = take_backup(cluster)

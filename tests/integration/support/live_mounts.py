@@ -92,6 +92,11 @@ class ChildProcess:
         self.process.start()
         child_connection.close()
 
+    def kill_if_running(self):
+        """The fork server reaps the child, so the PID of one that has exited may belong to any process or thread."""
+        if self.process.is_alive():
+            self.process.kill()
+
     def receive_message(self):
         assert self.connection.poll(TIMEOUT_SECONDS), "the child process sent no message"
         return self.connection.recv()
@@ -236,7 +241,7 @@ class Testbed:
     def close_files(self):
         self.child_stack.close()
         for child in self._children:
-            child.process.kill()
+            child.kill_if_running()
         for file in self._files:
             with contextlib.suppress(OSError):
                 file.close()
