@@ -125,6 +125,16 @@ Status check_directory_move(NamespaceTransaction& transaction, const Inode& dire
                     format_edit_name(edit_id));
 }
 
+// A file that is linked into an edit from outside must not commit the writes of a killed process for that reason.
+void inherit_parent_policy(NamespaceTransaction& transaction, Inode& inode, const Inode& parent) {
+  Policy policy = parent.policy;
+  if (S_ISREG(inode.mode) && inode.link_count > 1 && find_reference_directory(parent) &&
+      !find_reference_directory(inode)) {
+    policy.commit.reset();
+  }
+  inherit_policy(transaction, inode, policy);
+}
+
 // Gives `inode` the name `destination` in place of one in `parent_id`. Returns true if that moves a directory to
 // another parent.
 Result<bool> plan_move(NamespaceTransaction& transaction, Inode& inode, InodeId parent_id,
@@ -137,7 +147,7 @@ Result<bool> plan_move(NamespaceTransaction& transaction, Inode& inode, InodeId 
     inode.parent = destination.parent;
   }
   TRY(replace_link_parent(transaction, inode, parent_id, destination.parent));
-  inherit_policy(transaction, inode, TRY(transaction.get_inode(destination.parent)).policy);
+  inherit_parent_policy(transaction, inode, TRY(transaction.get_inode(destination.parent)));
   transaction.put_attributes(inode);
   transaction.put_entry(destination, inode);
   return changes_parent;
@@ -433,7 +443,7 @@ Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallConte
     ++inode.link_count;
     if (state_->etcd.get_format_version() >= kMinLinkParentsFormatVersion)
       TRY(add_link_parent(transaction, inode, existing_name, name.parent));
-    inherit_policy(transaction, inode, parent.policy);
+    inherit_parent_policy(transaction, inode, parent);
     transaction.put_attributes(inode);
     transaction.put_entry(name, inode);
     return inode;

@@ -198,7 +198,6 @@ def test_warning_signal_reaches_the_command_and_its_save_is_published(testbed, s
     testbed.assert_head(b"last")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a link merges the policy of the working copy")
 def test_hard_link_into_an_edit_leaves_the_policy_of_the_file(testbed):
     testbed.cluster.run("policy", "set", testbed.local.directory, "commit=fsync")
     with (testbed.local / "model").open("wb") as file:
