@@ -62,7 +62,7 @@ void FlushExecutor::import_state(const SavedFlushExecutor& saved, const ObjectTa
   discards.import_state(saved.discards);
 }
 
-// Not carried: closers_, crashed_mappings_. The import writes log_ again.
+// Not carried: closers_, crashed_mappings_, crashed_files_. The import writes log_ again.
 SavedDiscardTable DiscardTable::export_state() {
   store_closer_results();
   const MutexLock lock(mutex_);

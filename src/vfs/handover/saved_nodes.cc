@@ -6,7 +6,8 @@
 
 namespace sparsefs::vfs {
 
-// Not carried: mappable_, whose default is a superset, and the members that describe a running change of the size.
+// Not carried: mappable_, whose default is a superset; extension_, size_before_shrink_ and page_read_end_, which
+// describe a running change of the size.
 SavedPageCache PageCacheGuard::export_state() {
   const MutexLock lock(mutex_);
   return {.cached = cached_, .stale = stale_, .older_stale = older_stale_, .deferred = deferred_};
