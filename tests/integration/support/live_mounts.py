@@ -118,14 +118,14 @@ class Testbed:
         self._has_faults = False
         self._files = []
         self._children = []
-        self._private_mount_names = []
+        self._private_mounts = []
         self._directory_name = Path(tempfile.mkdtemp(dir=cluster.mounts[1])).name
         self.local, self.remote = (Host(cluster, node, self._directory_name) for node in cluster.list_nodes("mount"))
         self.remote.directory.chmod(0o755)
 
     def add_host(self, config=None):
         node = self.cluster.add_node("mount", config)
-        self._private_mount_names.append(node["name"])
+        self._private_mounts.append(node)
         return Host(self.cluster, node, self._directory_name)
 
     def use_private_mount(self, config=None):
@@ -250,8 +250,10 @@ class Testbed:
         if self._has_faults:
             self.set_faults()
         BackgroundCall(self.close_files).result()
-        for name in self._private_mount_names:
-            self.cluster.run_cluster_command("remove", name)
+        for node in self._private_mounts:
+            self.cluster.run_cluster_command("remove", node["name"])
+            # The next mount of that name would inherit its discards.
+            shutil.rmtree(node["data_dir"], ignore_errors=True)
         self.cluster.assert_mounts_live()
         # A late commit or draft would change the counters of the next test.
         mount_count = len(self.cluster.mounts)
