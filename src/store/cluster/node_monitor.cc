@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kPlacementPollInterval = std::chrono::seconds(60);  // Replies announce new versions.
 constexpr Duration kHeartbeatTimeout = std::chrono::seconds(5);
 constexpr Duration kActivationTimeout{500};  // Heartbeats must go on without etcd.
+// The reserve is divided by reports that are half a second old, and the repair of other chunks uses it too.
+constexpr uint64_t kRebuildMarginDivisor = 8;
 
 std::string format_names(const PlacementMap& map, std::span<const NodeIndex> nodes) {
   std::string names;
@@ -74,7 +76,7 @@ class SpaceTable {
       if (is_rebuilt(node)) pending_bytes_[node] = 0;
       const uint64_t used_bytes =
           space->second.capacity_bytes - std::min(space->second.capacity_bytes, space->second.free_bytes);
-      total_bytes += pending_bytes_.try_emplace(node, used_bytes).first->second;
+      total_bytes += pending_bytes_.try_emplace(node, used_bytes + used_bytes / kRebuildMarginDivisor).first->second;
     }
     return total_bytes;
   }

@@ -12,8 +12,8 @@ namespace sparsefs::store {
 void run_node_monitor(const std::stop_token& stop_token, net::HttpClient& http, etcd::KeyValueStore& etcd,
                       ErasureScheme scheme);
 
-// Tells the monitor of this process which dead nodes the last repair pass has rebuilt, so that it reserves no space for
-// them. Thread-safe.
+// Tells the monitor of this process which dead nodes and failed disks the last repair pass has rebuilt, so that it
+// reserves no space for them. Thread-safe.
 void set_rebuilt_nodes(std::vector<NodeIndex> nodes);
 
 }  // namespace sparsefs::store

@@ -191,7 +191,6 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
   }
   const Duration dead_node_timeout = options.compute_dead_node_timeout(max_fragment_count_);
   bool has_all_tokens = true;
-  size_t failed_disk_count = 0;
   size_t drained_lost_count = 0;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const Result<NodeStatus>& status = reports[index].status;
@@ -214,9 +213,9 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
     if (!status->accepts_puts && !has_reserve) request.full_nodes.push_back(nodes[index]);
     if (status->used_bytes + format::kMaxChunkSize > status->get_unreserved_capacity())
       request.reserved_nodes.push_back(nodes[index]);
-    failed_disk_count += !status->disk_error.empty();
+    if (!status->disk_error.empty()) snapshot.failed_disk_nodes.push_back(nodes[index]);
   }
-  const size_t lost_count = failed_disk_count + request.dead_nodes.size() + request.absent_nodes.size();
+  const size_t lost_count = snapshot.failed_disk_nodes.size() + request.dead_nodes.size() + request.absent_nodes.size();
   request.keeps_reserve = lost_count > count_replaceable_nodes(*snapshot.map, scheme_, drained_lost_count) ||
                           (lost_count > 0 && TRY(is_reserve_postponed(etcd_, context)));
   request.idle_bytes_per_second = options.bytes_per_second;
@@ -282,7 +281,9 @@ Result<RepairResult> RepairCoordinator::run_pass(const RepairOptions& options, c
     max_spare_count = outcome.is_interrupted ? 0 : outcome.next_spare_count;
     if (outcome.is_interrupted || !is_last_scan) continue;
     rebuilt_nodes_ = snapshot.request.dead_nodes;
-    set_rebuilt_nodes(rebuilt_nodes_);
+    std::vector<NodeIndex> lost_nodes = snapshot.failed_disk_nodes;
+    std::ranges::copy(rebuilt_nodes_, std::back_inserter(lost_nodes));
+    set_rebuilt_nodes(std::move(lost_nodes));
     if (!outcome.found_work && total.written_bytes == 0 && comparison.failed_nodes().empty()) {
       idle_fingerprint_ = snapshot.fingerprint;
       idle_result_ = total;

@@ -23,6 +23,7 @@ class RepairCoordinator {
     uint64_t fragment_count = 0;
     // Equal in two surveys only if a pass would find the same in both. Empty if a node cannot tell.
     std::string fingerprint;
+    std::vector<NodeIndex> failed_disk_nodes;
   };
   struct ScanOutcome {
     bool is_interrupted = false;  // By the death or the return of a node.
