@@ -32,7 +32,7 @@ With 15 blocked calls on each of 19 mounts (one run each). The idle cluster had 
 with the position needs no watch, but either loads etcd during a long hold or is late after it.
 
 **Cost.** A waiting host has one more connection to etcd. Between grants it still sends a heartbeat and a keepalive every 5 s, and checks its predecessor every 30 to 60 s. etcd walks its index, but loads no value,
-for the entries ahead of a new waiter. Without a maintenance node, a holder that dies during a long wait is found up to a minute later. A paused etcd member can delay a long queue by 15 s.
+for the entries ahead of a new waiter. Without a maintenance node, [dead hosts are found later](dead-waiters-delay-lock-without-maintenance.md) in a large cluster. The fix of that came after the table, and adds one read a second for each waiter in a small one. A paused etcd member can delay a long queue by 15 s.
 A program that polls with `LOCK_NB`, as `filelock` does, still makes its own requests.
 
 **Tests.** `lock_queue_test.cc`, `test_blocked_calls_of_one_host_share_one_position_in_the_queue`.

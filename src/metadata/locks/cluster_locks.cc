@@ -568,11 +568,12 @@ Status ClusterLocks::run_background_pass(const CallContext& context) {
   bool checks_all_holders = false;
   {
     const MutexLock lock(mutex_);
+    if (!new_suspects_.empty() || !watches_.empty()) conflict_end_time_ = clock_.now() + kReapingPeriod;
     for (const std::string& holder_key : std::exchange(new_suspects_, {})) reaper_.add_suspect(holder_key);
     checks_all_holders = clock_.now() < state_.reaping_end_time;
   }
   if (checks_all_holders) return reaper_.run_pass(context);
-  if (!TRY(reaper_.check_suspects(context))) return {};
+  if (!TRY(reaper_.check_suspects(clock_.now() < conflict_end_time_, context))) return {};
   const MutexLock lock(mutex_);
   state_.reaping_end_time = clock_.now() + kReapingPeriod;  // Hosts often fail together.
   return {};

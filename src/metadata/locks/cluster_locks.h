@@ -202,7 +202,8 @@ class ClusterLocks {
   etcd::KeyValueStore& etcd_;
   Clock& clock_;
   const std::string host_name_;
-  LockReaper reaper_;  // Used by run_background_pass() alone.
+  LockReaper reaper_;           // Used by run_background_pass() alone.
+  Deadline conflict_end_time_;  // Likewise. Until then, this host counts as blocked.
   std::atomic<SteadyClock::time_point> last_heartbeat_time_{};
   std::atomic<InodeId> contended_inode_id_ = 0;  // Of the last request, unless that was granted.
 

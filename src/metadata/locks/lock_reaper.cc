@@ -15,6 +15,9 @@ namespace {
 
 // A holder that is left out is added by a later conflict.
 constexpr size_t kMaxSuspectCount = 1024;
+// With no more holders than this, every blocked host reads them all, and finds those that died together in one timeout.
+constexpr uint64_t kMaxReadHolderCount = 64;
+constexpr Duration kCountInterval = std::chrono::minutes(1);
 
 std::chrono::seconds get_wall_seconds() {
   return std::chrono::floor<std::chrono::seconds>(get_wall_time().time_since_epoch());
@@ -45,7 +48,14 @@ Status LockReaper::run_pass(const CallContext& context) {
   return collect_revocations(context);
 }
 
-Result<bool> LockReaper::check_suspects(const CallContext& context) {
+Result<bool> LockReaper::check_suspects(bool is_blocked, const CallContext& context) {
+  if (is_blocked && clock_.now() >= next_count_time_) {
+    etcd::Get get = etcd::make_prefix_get(std::string(keys::kLockHolders));
+    get.limit = kMaxReadHolderCount + 1;
+    const auto result = TRY(etcd_.execute({.on_success = {get}}, context));
+    if (result.results.at(0).size() < get.limit) return remove_expired_holders(result.results.at(0), context);
+    next_count_time_ = clock_.now() + kCountInterval;
+  }
   std::vector<etcd::Operation> gets;
   gets.reserve(suspects_.size());
   for (const auto& [key, heartbeat] : suspects_) gets.emplace_back(etcd::Get{key});

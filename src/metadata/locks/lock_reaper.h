@@ -19,10 +19,10 @@ class LockReaper {
 
   LockReaper(etcd::KeyValueStore& etcd, Clock& clock) : etcd_(etcd), clock_(clock) {}
 
-  // Call one of these two every kPassInterval. The first reads every holder. The second reads only the suspects, and
-  // returns whether it has revoked one.
+  // Call one of these two every kPassInterval. The first reads every holder. The second reads the suspects, or
+  // with `is_blocked` every holder if there are few, and returns whether it has revoked one.
   Status run_pass(const CallContext& context);
-  Result<bool> check_suspects(const CallContext& context);
+  Result<bool> check_suspects(bool is_blocked, const CallContext& context);
   // The holder with that key is a suspect until its next heartbeat or its removal.
   void add_suspect(const std::string& holder_key);
 
@@ -36,6 +36,7 @@ class LockReaper {
   etcd::KeyValueStore& etcd_;
   Clock& clock_;
   Deadline next_collection_time_;
+  Deadline next_count_time_;                        // Until then, there are taken to be too many holders to read.
   std::map<std::string, etcd::Sequence> suspects_;  // The heartbeat of each, or 0 before its first read.
   ExpiryDetector detector_{{.timeout = kHolderTimeout, .max_gap = 3 * kPassInterval}};
 };
