@@ -13,6 +13,7 @@ models.
 - [Which changes of a killed writer to commit](killed-writers.md)
 - [The flush rules as one pure function](flush-transition-function.md)
 - [Transactions](transactions.md)
+- [What the fixes after 0.5.0 cost](costs-of-confirmed-updates.md)
 - [Directory policies](directory-policies.md), and [first saves with `commit=fsync`](first-saves.md)
 - [Resolving every path as it is now](path-resolution.md)
 - [One etcd request for a whole path](path-prefetch.md)

@@ -197,3 +197,18 @@ The tests of etcd's probes, the log and the peer cache had the same kind of revi
 | `SilentMemberHasOneProbeAtATime` | As strict about the silent member. The next member may be probed after 300 ms, where it was 200 ms | Kept |
 | `ReplayEqualsEtcdWithTwoWritersCheckpointsAndDelayedSweeps` | As strict: the assertions are the same, and every second confirmation has a chain | Kept |
 | `HostsWaitForAPeerWhileTheStoreIsStalled` | As strict about copies: it counts the store's bytes exactly. It no longer bounds the number of gets, since a relay gets a chunk in parts | Kept |
+
+## After 0.5.0
+
+Language models that had not changed these tests reviewed the changes to existing tests. They found these less strict, and the others as strict or stricter.
+
+| Test | Change |
+|---|---|
+| The checker's analysis | It accepts exactly a killed session's changes as a base, before a crash of that mount or a recovery. It no longer excuses other bytes near a recovery, or an error during the fault of one server |
+| `HistoryTest.RandomOperationsMatchAListPerName` | Each of its 40 rounds has the deadline of 120 s, also without a sanitizer |
+| Five tests that count cached pages | They pin the pages, which may fetch under 8 MiB outside the counted reads |
+| `test_etcd_that_is_full_of_records...` | Its set-up may take 300 s, where it had 120. A smaller quota was undone |
+| `test_edit_fails_beside_a_lock_that_its_host_has_not_yet_reclaimed` | It does not cover a holder that stays unreachable for the whole grace period |
+| `test_watches_share_one_etcd_watch...` | A file and a directory no longer share one watch of etcd |
+| Two tests of a stopped mount in `test_lost_edit_writes.py` | The mount stays down, so they do not cover its restart |
+| `test_hosts_leave_the_space_for_a_pending_rebuild` | It waits for a report of the save, so it leaves out a death directly after one |

@@ -11,6 +11,6 @@
 
 **Fix.** The policy gets the scanned range when it takes over, and the filling threads always prefetch their ranges. In that model's runs, the first alone left 1 failure in 36, and both 0 in 57.
 
-**Cost.** None on the delta cycle's writes. The rate of a scan was not measured.
+**Cost.** None on the delta cycle's writes. A cold scan took [5% longer](../costs-of-confirmed-updates.md) with all fixes of this release.
 
 **Test.** `test_second_scan_reads_ahead_although_some_requests_are_swapped`.

@@ -7,7 +7,7 @@ from support.backups import restore_metadata
 from support.file_model import TIMEOUT_SECONDS
 
 is_open = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/watch-skips-replaced-files-after-recovery.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/watch-skips-replaced-files-after-recovery.md"
 )
 
 

@@ -5,7 +5,7 @@ import pytest
 from support.jobs import sync_path
 
 is_open = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/linked-file-needs-fsync-in-edit.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/linked-file-needs-fsync-in-edit.md"
 )
 
 

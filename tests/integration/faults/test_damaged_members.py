@@ -88,6 +88,7 @@ def test_replacement_of_a_disk_does_not_spread_the_damage_of_the_leader(start_me
     replace_disk(cluster, replaced)
     start = BackgroundCall(lambda: cluster.run_cluster_command("restart", replaced, check=False))
     wait_until(lambda: start.done() or "does not copy the leader" in cluster.read_node_log(replaced), "its decision")
+    assert "does not copy the leader" in cluster.read_node_log(replaced)
     assert not (get_data_directory(cluster, replaced) / DATABASE_PATH).exists()
     cluster.kill(replaced)
     start.result()

@@ -19,7 +19,7 @@ from support.file_model import get_errno
 from support.maintenance_support import assert_committed, replace_disks
 from support.s3_fixtures import is_anchor_put
 
-QUOTA = 2**20
+QUOTA = 4 * 2**20
 
 
 def refuse_anchor_put(request):
@@ -109,7 +109,7 @@ def test_etcd_that_is_full_of_records_recovers_when_the_store_does(start_s3_clus
 def test_full_etcd_gives_enospc_for_a_creation_and_allows_a_removal(start_members):
     cluster, etcd = start_members(meta=1, mounts=1, quota=QUOTA)
     (cluster.mounts[0] / "model").write_bytes(b"weights")
-    for index in range(6):
+    for index in range(24):
         etcd.call_until_success("meta-0", "kv/put", key=encode(b"filler/%d" % index), value=encode(os.urandom(2**18)))
     cluster.send_signal("meta-0", signal.SIGSTOP)  # The supervisor would restart etcd to defragment it.
     etcd.call_until_success("meta-0", "kv/put", key=encode(b"sparsefs-epoch-full"))
