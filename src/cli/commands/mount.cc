@@ -92,7 +92,7 @@ class MountCommand : public ServerCommand {
     connection.etcd->set_rollback_check(
         std::bind_front(&maintenance::MetadataLog::check_no_rollback, connection.log.get()));
     TRY(connection.log->prepare_store({make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
-    maintenance::ReclaimingStore store(*connection.store, *connection.etcd, config.mount.io_timeout);
+    maintenance::ReclaimingStore store(*connection.store, *connection.etcd);
     connection.etcd->set_log_confirmer([&](const etcd::AwaitedRecord& record, const CallContext& context) {
       return store.run_put([&] { return connection.log->confirm_record(record, context); }, context);
     });

@@ -44,11 +44,9 @@ Status ReclaimingStore::run_put(const std::function<Status()>& put, const CallCo
   static auto& request_count = get_counter("space_requests", "Times that a put waited for maintenance to free space");
   Status status = put();
   if (!has_error_code(status, ErrorCode::kNoSpace) || SteadyClock::now() < next_request_time_.load()) return status;
-  const CallContext wait_context = context.with_timeout(max_wait_);
-  for (int count = 0; count < kMaxRequestCount && !wait_context.is_expired(); ++count) {
+  for (int count = 0; count < kMaxRequestCount; ++count) {
     request_count.Increment();
-    if (metadata::request_space(etcd_, kAcceptanceTimeout, wait_context.with_timeout(kCollectionTimeout)) != true)
-      break;
+    if (metadata::request_space(etcd_, kAcceptanceTimeout, context.with_timeout(kCollectionTimeout)) != true) break;
     Status retry_status = put();
     // The collection may have left too little time for the store to refuse again.
     if (has_error_code(retry_status, ErrorCode::kUnavailable) && context.is_expired()) break;

@@ -12,10 +12,7 @@ namespace sparsefs::maintenance {
 // the automatic backup take.
 class ReclaimingStore final : public store::ChunkStore {
  public:
-  // A put waits for collections for less than `flush_timeout`, since a flush gives ENOSPC only if a put has reported
-  // it.
-  ReclaimingStore(store::ChunkStore& store, etcd::KeyValueStore& etcd, Duration flush_timeout = std::chrono::hours(1))
-      : store_(store), etcd_(etcd), max_wait_(flush_timeout / 3 * 2) {}
+  ReclaimingStore(store::ChunkStore& store, etcd::KeyValueStore& etcd) : store_(store), etcd_(etcd) {}
 
   Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) override;
   std::unique_ptr<store::PreparedChunk> prepare_chunk(const BufferList& data) override;
@@ -43,7 +40,6 @@ class ReclaimingStore final : public store::ChunkStore {
 
   store::ChunkStore& store_;
   etcd::KeyValueStore& etcd_;
-  const Duration max_wait_;
   std::atomic<Deadline> next_request_time_;  // Later than now if a request has just been in vain.
 };
 

@@ -8,7 +8,7 @@ import pytest
 from harness.processes import wait_until
 from support.cold_files import KIB, MIB, publish_file
 from support.etcd_members import get_data_directory, run_status
-from support.file_model import expect_errno
+from support.file_model import get_errno
 from support.maintenance_support import flip_stored_bit, run_fsck
 
 INDEX_ENTRY_SIZE = 64
@@ -52,9 +52,11 @@ def test_hosts_leave_the_space_for_a_pending_rebuild(start_cluster):
     fullest_node = max(run_status(cluster)["store"], key=lambda node: node["used_bytes"])
     cluster.kill(fullest_node["name"])
     wait_until(lambda: f"are down: {fullest_node['name']}" in cluster.read_node_log("maintenance-0"), "the down list")
-    with expect_errno(errno.ENOSPC):
-        for index in range(100):
-            publish_file(cluster.mounts[0] / f"new-{index}", MIB)
+    error_numbers = []
+    while errno.ENOSPC not in error_numbers and len(error_numbers) < 100:
+        error_numbers.append(get_errno(publish_file, cluster.mounts[0] / f"new-{len(error_numbers)}", MIB))
+    # test_slow_collections.py has the EIO of a collection that outlasts the timeout.
+    assert error_numbers[-1] == errno.ENOSPC and set(error_numbers) <= {0, errno.EIO, errno.ENOSPC}
     nodes = [node for node in run_status(cluster)["store"] if node["up"]]
     assert sum(node["available_bytes"] + node["rebuild_reserve_bytes"] for node in nodes) >= fullest_node["used_bytes"]
 
