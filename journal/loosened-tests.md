@@ -211,4 +211,4 @@ Language models that had not changed these tests reviewed the changes to existin
 | `test_edit_fails_beside_a_lock_that_its_host_has_not_yet_reclaimed` | It does not cover a holder that stays unreachable for the whole grace period |
 | `test_watches_share_one_etcd_watch...` | A file and a directory no longer share one watch of etcd |
 | Two tests of a stopped mount in `test_lost_edit_writes.py` | The mount stays down, so they do not cover its restart |
-| `test_hosts_leave_the_space_for_a_pending_rebuild` | It waits for a report of the save, so it leaves out a death directly after one. It accepts `EIO` before the `ENOSPC`, which has [its own test](bugs/slow-collection-hides-enospc.md) |
+| `test_hosts_leave_the_space_for_a_pending_rebuild` | It waits for a report of the save, so it leaves out a death directly after one. It accepts two `EIO` of a stalled upload before the `ENOSPC`, which have [their own test](bugs/slow-collection-hides-enospc.md) |

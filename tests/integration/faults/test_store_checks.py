@@ -56,7 +56,9 @@ def test_hosts_leave_the_space_for_a_pending_rebuild(start_cluster):
     while errno.ENOSPC not in error_numbers and len(error_numbers) < 100:
         error_numbers.append(get_errno(publish_file, cluster.mounts[0] / f"new-{len(error_numbers)}", MIB))
     # test_slow_collections.py has the EIO of a collection that outlasts the timeout.
-    assert error_numbers[-1] == errno.ENOSPC and set(error_numbers) <= {0, errno.EIO, errno.ENOSPC}
+    failures = [number for number in error_numbers if number]
+    assert failures in ([errno.ENOSPC], [errno.EIO, errno.ENOSPC], [errno.EIO, errno.EIO, errno.ENOSPC])
+    assert errno.EIO not in failures or "no upload progress" in cluster.read_node_log("mount-0")
     nodes = [node for node in run_status(cluster)["store"] if node["up"]]
     assert sum(node["available_bytes"] + node["rebuild_reserve_bytes"] for node in nodes) >= fullest_node["used_bytes"]
 
