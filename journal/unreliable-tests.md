@@ -39,6 +39,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | `test_mount_that_starts_before_the_store_nodes...` got another refusal in 9 of 74 runs | With the log, a backup no longer waits for the nodes' copies of the placement map | It and two other tests wait for those copies |
 | 13 tests compare exact counters of a shared mount; none was seen to fail | An earlier test's background commit could change them | The teardown of `testbed` waits until no mount has an open file |
 | `test_promises_hold_under_faults` on S3 rejected a valid revision once | A session truncated twice to one size, and the oracle counted both truncations into the first revision's cut | A later one counts only if no write before it would be visible |
+| `HostsWaitForAPeerWhileTheStoreIsStalled` got up to 5.3 MiB too much from the store, in 34 of 96 runs under TSan at a load of 100 | Once the stall had ended, the starved peers seemed slow, so their readers sampled the store, as designed | The test lets a source be evaluated after 30 s, not 0.5. Its exact limit stays: 0 of 64 |
 
 ## Two store nodes that ended with no log line
 

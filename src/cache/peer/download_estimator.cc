@@ -27,8 +27,6 @@ constexpr Duration kPeakLifetime = 10min;
 constexpr Duration kLatencyLifetime = 10s;
 constexpr Duration kLatencyHalfLife = 2s;
 
-// A source is evaluated once it has had blocks to send for this long, with no gap of this length.
-constexpr Duration kEvaluationTime = 500ms;
 constexpr double kMaxSlowdown = 1.45;
 constexpr double kOverloadSlowdown = 4;
 // If every source seems slow, then this host has become slower, and the complaints must end.
@@ -101,13 +99,13 @@ DownloadEstimator::Verdict DownloadEstimator::finish_peer_transfer(const Transfe
   if (transfer.size < kMinEvaluatedSize || store_transfer_count_ > 0) return {};
   if (sources_.size() >= kMaxSourceCount) sources_.clear();
   SourceStatistics& statistics = sources_[source];
-  if (transfer.start_time > statistics.last_time + kEvaluationTime) statistics = {};
+  if (transfer.start_time > statistics.last_time + evaluation_time_) statistics = {};
   const bool overlaps = transfer.start_time < statistics.last_time;
   statistics.busy_time += now - (overlaps ? statistics.last_time : transfer.start_time);
   statistics.received_bytes += received_bytes_ - (overlaps ? statistics.last_total_bytes : transfer.total_bytes);
   statistics.last_time = now;
   statistics.last_total_bytes = received_bytes_;
-  if (statistics.busy_time < kEvaluationTime) return {};
+  if (statistics.busy_time < evaluation_time_) return {};
   const Verdict verdict = evaluate_source(statistics, backlog_bytes, source_rate, now);
   statistics = {now, {}, 0, received_bytes_};
   return verdict;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/units.h"
+#include "cache/peer/peer_options.h"
 
 namespace sparsefs::cache {
 
@@ -12,6 +13,8 @@ namespace sparsefs::cache {
 // Rates are in bytes a second. No I/O, clock or lock.
 class DownloadEstimator {
  public:
+  explicit DownloadEstimator(const PeerTimeouts& timeouts = {}) : evaluation_time_(timeouts.evaluation) {}
+
   // A request for bytes that its source has already.
   struct Transfer {
     Deadline start_time;
@@ -84,6 +87,7 @@ class DownloadEstimator {
   SteadyClock::duration max_latency_{};
   std::optional<Deadline> last_latency_time_;
   std::map<std::string, SourceStatistics> sources_;
+  Duration evaluation_time_;
 };
 
 }  // namespace sparsefs::cache

@@ -46,7 +46,7 @@ class DownloadWindow {
 
   enum class Source { kPeer, kStore };
 
-  explicit DownloadWindow(PeerTimeouts timeouts) : timeouts_(timeouts) {}
+  explicit DownloadWindow(PeerTimeouts timeouts) : timeouts_(timeouts), estimator_(timeouts) {}
 
   // Waits for a turn to request up to `max_size` bytes, and returns nothing if `context` expires first. Gets from the
   // store fill the queue of the link, and are whole, unless other hosts are asking this one for blocks.

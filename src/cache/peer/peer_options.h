@@ -18,6 +18,8 @@ struct PeerTimeouts {
   Duration store_probe = std::chrono::seconds(10);
   // Until a host that knows of no other reader also asks the next tracker.
   Duration hedge_delay{250};
+  // A source is evaluated once it has had blocks to send for this long, with no gap of this length.
+  Duration evaluation{500};
 
   // Leaves a read that gives up after `io_timeout` the time to ask the store after a silent peer.
   void limit_to_fraction_of(Duration io_timeout) {

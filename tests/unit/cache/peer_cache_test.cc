@@ -131,6 +131,8 @@ TEST_F(PeerCacheTest, StoreSendsOneCopyToMoreHostsThanTrackers) {
 }
 
 TEST_F(PeerCacheTest, HostsWaitForAPeerWhileTheStoreIsStalled) {
+  // On a busy machine the peers would seem slow once blocks flow, and each host would sample the store.
+  cache_options_.peers.timeouts.evaluation = std::chrono::seconds(30);
   for (int index = 0; index < 6; ++index)
     net::get_value(add_host().get_trees().find_extents(revision_, {0, 1}, net::make_test_context()));
   store_.get_bytes = 0;
